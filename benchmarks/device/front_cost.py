@@ -26,7 +26,7 @@ def build_forward_only_step(job_directory: Path, token_count: int) -> Callable[[
     runtime, front = FrontRuntime(bundle_directory), replay_front(bundle_directory)
     token_ids = np.arange(token_count)
     step = PackedStep(
-        input_ids=token_ids, labels=token_ids, note_lengths=np.array([token_count]), segment_keys=[]
+        input_ids=token_ids, labels=token_ids, note_lengths=np.array([token_count]), note_keys=[]
     )
 
     def run_step(seed: int) -> None:

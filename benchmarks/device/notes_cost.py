@@ -29,15 +29,19 @@ def format_line(extension: str, index: int) -> str:
     return _LINE_TEMPLATES[extension].format(f"short pick in aisle {index % 97} bin {index} recount")
 
 
-def open_state(runtime: FrontRuntime, path: Path) -> FrontState:
-    return FrontState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions())
+def open_state(runtime: FrontRuntime, path: Path, source: NoteSource | None = None) -> FrontState:
+    return FrontState(path.with_name(f"{path.name}.state"), runtime, "device", DeviceOptions(), source)
 
 
-def write_history(bundle_directory: Path, path: Path, ack_count: int) -> None:
+def write_history(bundle_directory: Path, path: Path, ack_count: int, has_trimmed_history: bool) -> None:
     """Log and snapshot ack_count steps of three passes each. The weights skip their updates, to save time."""
     runtime = FrontRuntime(bundle_directory)
     state = open_state(runtime, path)
-    keys = [random.getrandbits(64) for _ in range(3 * ack_count)]
+    if has_trimmed_history:
+        keys = [random.getrandbits(64) for _ in range(3 * ack_count)]
+    else:
+        state.packer.set_notes(NoteSource(path).get_texts() if ack_count else [])
+        keys = [key + 1 for key in state.packer.index.segment_keys[: 3 * ack_count]]
     records = [AckRecord(index + 1, index, 0.5, tuple(keys[index::ack_count])) for index in range(ack_count)]
     with mock.patch.object(state.front, "apply_steps"):
         state.commit_records(records)
@@ -54,7 +58,6 @@ def run_process(target: Callable[..., None], *arguments: object) -> None:
 
 def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
     runtime = FrontRuntime(bundle_directory)
-    state = open_state(runtime, path)
     result: dict[str, object] = {"file": path.name, "file_megabytes": path.stat().st_size // 10**6}
     start_time = time.perf_counter()
     try:
@@ -62,7 +65,10 @@ def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
     except InvalidInputError as error:
         result |= {"refusal_seconds": round(time.perf_counter() - start_time, 3), "error": str(error)}
     else:
-        state.packer.set_notes(source.get_texts())
+        open_time = time.perf_counter()
+        state = open_state(runtime, path, source)
+        start_time += time.perf_counter() - open_time  # The ack log's replay does not depend on the notes.
+        state.has_notes()
         step = state.packer.pack_step(0)
         assert step is not None
         result["start_seconds"] = round(time.perf_counter() - start_time, 2)
@@ -72,14 +78,14 @@ def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
             with path.open("a") as file:
                 file.write(format_line(path.suffix[1:], -index))
             start_time = time.perf_counter()
-            state.packer.set_notes(source.get_texts())
+            state.has_notes()
             state.packer.pack_step(index)
             append_seconds.append(time.perf_counter() - start_time)
         result["append_milliseconds"] = round(1000 * statistics.median(append_seconds), 1)
         start_time = time.perf_counter()
         for seed in range(step_count):
             if step := state.packer.pack_step(seed):
-                state.packer.record_passes(step.segment_keys)
+                state.packer.record_passes(step.note_keys)
         result["step_milliseconds"] = round(1000 * (time.perf_counter() - start_time) / step_count, 2)
     result["peak_megabytes"] = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 // 10**6
     print(json.dumps(result), flush=True)
@@ -91,6 +97,7 @@ def main() -> None:
     parser.add_argument("--lines", type=int, default=1_000_000)
     parser.add_argument("--steps", type=int, default=3000, help="steps over which to average packing")
     parser.add_argument("--acks", type=int, default=0, help="steps that the device has already taken")
+    parser.add_argument("--trimmed", action="store_true", help="the file lacks the notes of those steps")
     cases = [*_LINE_TEMPLATES, "long-line"]
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases)
     arguments = parser.parse_args()
@@ -103,7 +110,9 @@ def main() -> None:
                 else:
                     file.write("device_id,site,text\n" if case == "csv" else "")
                     file.writelines(format_line(case, index) for index in range(arguments.lines))
-            run_process(write_history, arguments.job_directory / "bundle", path, arguments.acks)
+            run_process(
+                write_history, arguments.job_directory / "bundle", path, arguments.acks, arguments.trimmed
+            )
             run_process(measure_device, arguments.job_directory / "bundle", path, arguments.steps)
 
 

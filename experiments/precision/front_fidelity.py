@@ -76,7 +76,7 @@ def measure_correlations(job, corpus, step_count, update_count, weights_file=Non
             input_ids=np.concatenate([note[:-1] for note in notes]),
             labels=np.concatenate([note[1:] for note in notes]),
             note_lengths=np.array([len(note) - 1 for note in notes]),
-            segment_keys=(),
+            note_keys=(),
         )
         payload = runtime.compute_payload(front, step, seed, Encoding.INT8)
         plus, minus = encode_passes(torch.stack(passes).float().numpy(), Encoding.INT8)

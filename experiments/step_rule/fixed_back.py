@@ -93,7 +93,7 @@ def main() -> None:
                 front.apply_step(
                     seed, score.scalar * (sign_rng.choice((-1, 1)) if arguments.random_signs else 1)
                 )
-                packer.record_passes(step.segment_keys)
+                packer.record_passes(step.note_keys)
         print_scores()
 
     print_scores()

@@ -38,7 +38,7 @@ def main() -> None:
         payloads = []
         for seed in range(round_index * ROUND_STEP_COUNT, (round_index + 1) * ROUND_STEP_COUNT):
             step = packer.pack_step(seed)
-            packer.record_passes(step.segment_keys)
+            packer.record_passes(step.note_keys)
             payloads.append(runtime.compute_payload(front, step, seed))
         progress = RoundProgress(
             round_token_count=sum(payload.token_count for payload in payloads),

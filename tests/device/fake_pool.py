@@ -70,7 +70,7 @@ class FakePool:
             "heartbeat_seconds": math.inf,
             "lifetime_seconds": 0.0,
             "encodings": ("float16",),
-            "max_pass_marker_size_bytes": messages.MAX_PASS_MARKER_SIZE_BYTES,
+            "note_secret": self.secrets.signer.derive_note_secret(self.credential.id),
         }
         self.resumed_urls: list[str] = []  # One for each connection that resumed a TLS session.
         self.faults: dict[str, deque[Fault]] = defaultdict(deque)  # By request name; each applies once.
@@ -195,6 +195,8 @@ class FakePool:
             acks=self.acks[start:end],
             next_cursor=next_cursor,
             chain_hash=None if request.cursor else hash_acks(self.acks),
+            note_keys=[payload.note_keys for payload in self.payloads[start:end]],
+            note_secret=self.grant_fields["note_secret"],
         )
 
     def _handle_predict(self, body: bytes) -> object:

@@ -6,6 +6,7 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.device import FrontRuntime, NotesFormat, StepStatus, note_source
 from splittune.device.note_source import NoteSource
+from splittune.device.note_store import NoteStore
 
 
 def append_text(path, text):
@@ -69,7 +70,7 @@ def test_invalid_append_is_logged_and_keeps_notes(tmp_path, caplog):
 @pytest.mark.parametrize("texts", ["one string", [None], ["\ud800"]])
 def test_invalid_texts_raise(texts):
     with pytest.raises(InvalidInputError):
-        NoteSource([]).add_texts(texts)
+        note_source.normalize_texts(texts)
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
@@ -104,8 +105,9 @@ def test_append_parses_only_new_rows_and_rewrite_replaces_notes(tmp_path, monkey
     path = tmp_path / "notes.txt"
     texts = [f"{index} {'x' * 300}" for index in range(10_000)]  # More than a TextList keeps in memory.
     path.write_text("\n".join(texts))
-    source = NoteSource(path, temporary_directory=tmp_path)
-    source.add_texts(["added"])
+    store = NoteStore(tmp_path / "notes.sqlite", sync_writes=False)
+    source = NoteSource(path, temporary_directory=tmp_path, store=store)
+    store.add_notes(["added"], None)
     parsed_texts = []
     monkeypatch.setattr("splittune.notes.reader.validate_note_text", parsed_texts.append)
     append_text(path, "\nappended\n")

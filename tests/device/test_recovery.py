@@ -217,4 +217,4 @@ def test_ack_row_is_synced_before_the_ack_is_logged(pool, open_device, tmp_path,
         monkeypatch.setattr(os, "fsync", lambda number: names.append(os.readlink(f"/proc/self/fd/{number}")))
         device.train(1)
 
-    assert [os.path.basename(name) for name in names] == ["uploads.log", "events.jsonl", "acks.log"]
+    assert [os.path.basename(name) for name in names] == ["events.jsonl", "acks.log"]

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from splittune.device import StepStatus
-from splittune.device.passes.schedule import SegmentSchedule
+from splittune.device import Device, StepStatus
+from splittune.device.passes.note_index import NoteIndex
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause, SubmitRequest
 from tests.device.fake_pool import refuse_request, reject_request
 from tests.device.test_note_source import count_trained_notes
@@ -36,7 +36,7 @@ def count_passes(payloads):
     return Counter(count_uploads(payloads).values())
 
 
-@pytest.mark.parametrize("step_count", [2, 9, 14, 1000])
+@pytest.mark.parametrize("step_count", [1, 2, 9, 14, 1000])
 def test_replacement_continues_the_passes(pool, open_device, step_count):
     with open_device(notes=OLD_NOTES) as device:
         device.train(step_count)
@@ -123,32 +123,34 @@ def test_damaged_log_repeats_no_note(pool, open_device, tmp_path):
         assert device.train(1000) == 0
 
 
-def test_marker_has_the_size_that_the_pool_accepts(pool, open_device):
-    del pool.grant_fields["max_pass_marker_size_bytes"]  # As in release 0.3.0.
+def test_replacement_with_a_credential_of_another_site_continues(pool, open_device, tmp_path):
     with open_device(notes=OLD_NOTES) as device:
-        device.train(2)
-    pool.grant_fields["max_pass_marker_size_bytes"] = 11
-    for directory_name, step_count in (("second", 2), ("third", 1000)):
-        with open_device(directory_name, OLD_NOTES) as device:
-            device.train(step_count)
+        device.train(9)
+    credential = pool.secrets.issue_credential(pool.credential.id, "site-2")
+    with Device(pool.urls, credential, tmp_path / "replacement", OLD_NOTES) as device:
+        device.train(1000)
 
-    assert [len(payload.pass_marker) for payload in pool.payloads[:4]] == [8, 8, 11, 11]
+    assert credential.token != pool.credential.token
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
 
 
-def test_isolated_marker_returns_whole_from_the_history(pool, open_device, monkeypatch):
-    """The limit makes this history long for 38 bits of hash, but not for 62."""
-    monkeypatch.setattr("splittune.device.passes.pass_markers._MAX_FALSE_MATCH_PROBABILITY", 2**-45)
-    for notes in (NEW_NOTES[:2], OLD_NOTES, NEW_NOTES[2:4]):
-        with open_device(notes=notes) as device:
-            device.train(1000)
-    with open_device("replacement", OLD_NOTES + NEW_NOTES[4:]) as device:
+def test_uploaded_keys_do_not_show_that_two_passes_had_one_note(pool, open_device):
+    with open_device(notes=["bin empty"]) as device:
         device.train(1000)
 
-    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+    first, second = (int.from_bytes(payload.note_keys, "little") for payload in pool.payloads)
+    assert abs(first - second) > 2**24
 
 
-@pytest.mark.xfail(strict=True, reason="it equals a note that was moved or restored (journal/0971)")
+def test_pool_without_a_note_secret_gets_no_keys(pool, open_device):
+    """Its payload hash would not cover them, so the device would not recognize its own steps."""
+    pool.grant_fields["note_secret"] = b""
+    with open_device(notes=["bin empty"]) as device:
+        assert device.train(1000) == PASS_COUNT
+
+    assert {payload.note_keys for payload in pool.payloads} == {b""}
+
+
 def test_new_note_that_equals_a_trimmed_one_gets_its_passes(open_device):
     for notes in (["torn label", "bin empty"], ["bin empty"]):
         with open_device(notes=notes) as device:
@@ -207,29 +209,13 @@ def test_resets_keep_the_passes_from_before_a_later_replacement(pool, open_devic
         assert {counts[note] for note in notes} == {PASS_COUNT}
 
 
-def test_damaged_recovered_segment_keys_skip_no_pass(pool, open_device, tmp_path):
-    for directory_name in ("state", "replacement"):
-        with open_device(directory_name, OLD_NOTES) as device:
-            device.train(1000)
-    [path] = tmp_path.glob("replacement/*/recovered-segment-keys")
-    path.write_bytes(bytes(8) + path.read_bytes()[3:])
-    del pool.acks[3:], pool.payloads[3:]
-    with open_device("replacement", OLD_NOTES, reset_on_divergence=True) as device:
-        device.train(1000)
-
-    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
-
-
-_MARKER_IS_TOO_SMALL = pytest.mark.xfail(strict=True, reason="a marker has one threshold (journal/0977)")
-
-
 @pytest.mark.parametrize(
     ("notes", "step_count"),
     [
         (OLD_NOTES + NEW_NOTES, 1),
         (OLD_NOTES[1:] + NEW_NOTES, 2),
-        pytest.param(OLD_NOTES[1:] + NEW_NOTES, 1, marks=_MARKER_IS_TOO_SMALL),
-        pytest.param(NEW_NOTES + OLD_NOTES, 1, marks=_MARKER_IS_TOO_SMALL),
+        (OLD_NOTES[1:] + NEW_NOTES, 1),
+        (NEW_NOTES + OLD_NOTES, 1),
     ],
 )
 def test_replacement_continues_soon_after_a_change_of_the_file(pool, open_device, notes, step_count):
@@ -275,7 +261,6 @@ def test_replacement_gives_a_rejected_note_its_passes(pool, open_device, monkeyp
 
 
 def test_old_copy_of_a_device_gives_a_rejected_note_its_passes(pool, open_device, tmp_path):
-    """The copy has the step that marks the note as skipped, and downloads only the later ones."""
     pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 2)
     with open_device(notes=SHORT_NOTES) as device:
         device.train(1)
@@ -289,7 +274,6 @@ def test_old_copy_of_a_device_gives_a_rejected_note_its_passes(pool, open_device
         assert count_passes(pool.payloads) == {PASS_COUNT: len(SHORT_NOTES)}
 
 
-@pytest.mark.xfail(strict=True, reason="that step's marker names the skipped note (journal/1095)")
 def test_replacement_continues_one_step_after_a_rejected_note(pool, open_device):
     pool.faults["submit"].extend([reject_request(RejectionCause.INVALID_PAYLOAD)] * 2)
     for directory_name, step_count in (("state", 1), ("replacement", 1000)):
@@ -322,7 +306,7 @@ def test_interrupt_while_notes_are_indexed_repeats_no_pass(pool, open_device, mo
         monkeypatch.undo()
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(SegmentSchedule, "add_segments", interrupt_once)
+    monkeypatch.setattr(NoteIndex, "_count_occurrences", interrupt_once)
     with open_device(notes=OLD_NOTES) as device:
         with pytest.raises(KeyboardInterrupt):
             device.train(1000)
@@ -405,9 +389,7 @@ def test_replacement_waits_for_the_last_line_after_a_slow_start(
         assert device.train(1000) == 0
 
 
-def test_device_without_an_unmatched_marker_does_not_wait_for_the_last_line(
-    open_device, tmp_path, note_source_clock
-):
+def test_device_with_notes_does_not_wait_for_the_last_line(open_device, tmp_path, note_source_clock):
     note_source_clock.monotonic = lambda: 0.0
     (path := tmp_path / "notes.txt").touch()
     with open_device(notes=path) as device:

@@ -13,7 +13,7 @@ def test_front_loaded_from_snapshot_decays_toward_base_weights(tmp_path, caplog)
     runtime, options = FrontRuntime(job.bundle_directory), DeviceOptions(snapshot_interval_steps=600)
     steps = [(seed, seed % 7 - 3.0) for seed in range(1100)]
     records = [
-        AckRecord(step_number=step_number, seed=seed, scalar=scalar, segment_keys=())
+        AckRecord(step_number=step_number, seed=seed, scalar=scalar, note_keys=())
         for step_number, (seed, scalar) in enumerate(steps, 1)
     ]
     state = FrontState(tmp_path / "state", runtime, "device", options)

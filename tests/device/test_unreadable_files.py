@@ -32,7 +32,7 @@ def make_unreadable(monkeypatch, path, offset):
 
 
 @pytest.mark.parametrize("fraction", [0, 0.6])
-@pytest.mark.parametrize("name", ["acks.log", "uploads.log", "recovered-passes.log", "snapshot.safetensors"])
+@pytest.mark.parametrize("name", ["acks.log", "uploads.log", "removals.log", "snapshot.safetensors"])
 def test_device_recovers_from_an_unreadable_file(pool, open_device, tmp_path, monkeypatch, name, fraction):
     for directory_name in ("replaced", "state"):
         with open_device(directory_name, snapshot_interval_steps=4) as device:

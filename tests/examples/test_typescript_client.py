@@ -1,6 +1,7 @@
 """Runs the TypeScript client, which shares no code with the package, against real servers."""
 
 import fcntl
+import functools
 import json
 import shutil
 import subprocess
@@ -60,7 +61,7 @@ def run_client(*arguments: object) -> dict:
 
 def test_golden_vectors():
     output = run_program("node", "--test", "--test-reporter=tap", MAIN_PATH.with_name("golden.test.js"))
-    assert "# pass 3" in output
+    assert "# pass 4" in output
 
 
 def test_front_matches_python_replay_after_refusals_crashes_and_lost_log(tmp_path):
@@ -243,3 +244,22 @@ def test_clients_that_alternate_single_steps_raise_shared_credential(tmp_path):
             assert result["sequence"] == index + 1
 
         assert "shared_credential" in [warning.kind for warning in operator.get_status().warnings]
+
+
+def test_clients_replace_each_other_and_train_a_recurring_text(fake_pool, tmp_path):
+    texts = [f"pallet {index} is damaged" for index in range(12)]
+    python_client = functools.partial(run_json_command, "device")
+    for run_device, directory_name, notes, step_count in (
+        (run_client, "first", texts, 1),
+        (python_client, "second", texts[::-1], 5),
+        (run_client, "third", texts, 1000),
+        (run_client, "third", texts[1:], 1000),
+        (run_client, "third", texts, 1),
+        (python_client, "fourth", texts, 1000),
+    ):
+        (tmp_path / "notes.txt").write_text("\n".join([*notes, ""]))
+        run_device(
+            *fake_pool.arguments, f"--data-directory={tmp_path / directory_name}", f"--steps={step_count}"
+        )
+
+    assert count_passes(fake_pool.payloads) == {4: len(texts) - 1, 8: 1}

@@ -4,6 +4,7 @@ import { Tokenizer } from "@huggingface/tokenizers";
 import type { InferenceSession, Tensor } from "onnxruntime-node";
 import type { Bundle } from "./bundle.js";
 import { encodePasses } from "./encodings.js";
+import { deriveSegmentKey } from "./note-keys.js";
 import { computeSha256, type Front, type Payload } from "./replay.js";
 
 // The variable must be set before the native library loads.
@@ -11,8 +12,11 @@ process.env.ORT_DISABLE_TELEMETRY = "1";
 const { default: runtime } = await import("onnxruntime-node");
 
 /** A note, or a piece of a long one. */
-interface Note {
-  key: string; // Identifies it by its tokens and the number of equal notes before it.
+export interface Note {
+  segmentKey: bigint;
+  legacyKey: string; // By its tokens and the number of equal notes before it.
+  passCount: number; // `UploadLog.countPasses` sets this and the key of the next pass.
+  noteKey: bigint;
   inputs: number[];
   labels: number[];
 }
@@ -26,27 +30,31 @@ export function tokenizeNotes(bundle: Bundle, texts: string[]): Note[] {
   const tokenizer = new Tokenizer({ ...bundle.tokenizerJson, added_tokens: addedTokens }, {});
   const notes: Note[] = [];
   const occurrenceCounts = new Map<string, number>();
+  const textCounts = new Map<string, number>();
   for (const text of texts) {
+    const occurrence = (textCounts.get(text) ?? 0) + 1;
+    textCounts.set(text, occurrence);
     const tokens = [startOfTextId, ...tokenizer.encode(text, { add_special_tokens: false }).ids, endOfTextId];
     for (let start = 0; start < tokens.length - 1; start += device.max_step_tokens) {
       const piece = tokens.slice(start, start + device.max_step_tokens + 1);
       const hash = computeSha256([Int32Array.from(piece)]).toString("hex", 0, 8);
       occurrenceCounts.set(hash, (occurrenceCounts.get(hash) ?? 0) + 1);
-      notes.push({ key: `${hash}-${occurrenceCounts.get(hash)}`, inputs: piece.slice(0, -1), labels: piece.slice(1) });
+      const segmentKey = deriveSegmentKey(text, occurrence, start / device.max_step_tokens);
+      const legacyKey = `${hash}-${occurrenceCounts.get(hash)}`;
+      notes.push({ segmentKey, legacyKey, passCount: 0, noteKey: 0n, inputs: piece.slice(0, -1), labels: piece.slice(1) });
     }
   }
   return notes;
 }
 
 /** Packs the notes that have the fewest passes, if below the limit, into batches with a mean of `mean_step_tokens`. */
-export function packBatches(bundle: Bundle, notes: Note[], passCounts: Map<string, number>): Batch[] {
+export function packBatches(bundle: Bundle, notes: Note[]): Batch[] {
   const { device } = bundle.manifest;
   const batches: Batch[] = [];
   let batchTokenCount = Infinity;
   let totalTokenCount = 0;
-  const countPasses = (note: Note) => passCounts.get(note.key) ?? 0;
-  const pass = notes.reduce((lowest, note) => Math.min(lowest, countPasses(note)), device.max_passes_per_note - 1);
-  for (const note of notes.filter((note) => countPasses(note) <= pass)) {
+  const pass = notes.reduce((lowest, note) => Math.min(lowest, note.passCount), device.max_passes_per_note - 1);
+  for (const note of notes.filter((note) => note.passCount <= pass)) {
     const tokenCount = note.labels.length;
     const exceedsMean = totalTokenCount + tokenCount / 2 > batches.length * device.mean_step_tokens;
     if (exceedsMean || batchTokenCount + tokenCount > device.max_step_tokens) {

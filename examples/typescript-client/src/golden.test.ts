@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { encodePasses } from "./encodings.js";
+import { applyMask, deriveSegmentKey } from "./note-keys.js";
 import { type BaseTensor, computePayloadHash, computeSha256, Front, type Payload } from "./replay.js";
 
 const page = readFileSync(new URL("../../../docs/protocol.md", import.meta.url), "utf8");
@@ -50,4 +51,15 @@ test("the encoded passes match", () => {
   const { plus, minus } = encodePasses(Float32Array.from(vectors.activations.flat(2)));
   assert.equal(Buffer.from(plus).toString("hex"), vectors.payload.plus);
   assert.equal(Buffer.from(minus).toString("hex"), vectors.payload.minus);
+});
+
+test("the note keys match", () => {
+  const { text, occurrence, segment_index, generation, pass_number, max_passes_per_note, ...expected } = vectors.note;
+  const segmentKey = deriveSegmentKey(text, occurrence, segment_index);
+  const keys = BigUint64Array.of(segmentKey + BigInt(generation * (max_passes_per_note + 1) + pass_number));
+  const note_keys = applyMask(new Uint8Array(keys.buffer), Buffer.from(expected.note_secret, "hex"), vectors.steps[0].seed);
+  const entries = Object.entries<string>(vectors.payload).map(([key, hex]) => [key, Buffer.from(hex, "hex")]);
+  assert.equal(String(segmentKey), expected.segment_key);
+  assert.equal(Buffer.from(note_keys).toString("hex"), expected.note_keys);
+  assert.equal(computePayloadHash({ ...(Object.fromEntries(entries) as Payload), note_keys }).toString("hex"), expected.payload_hash);
 });

@@ -28,15 +28,24 @@ interface Grant {
   ticket: Uint8Array;
   upload_url?: string | null;
   ack_timeout_seconds?: number;
+  note_secret?: Uint8Array;
 }
 
-export type PoolAck = Ack & { payload_hash: Uint8Array };
+export type PoolAck = Ack & { payload_hash: Uint8Array; noteKeys?: bigint[] };
+
+interface HistoryPage {
+  acks: PoolAck[];
+  next_cursor?: number | null;
+  chain_hash?: Uint8Array | null;
+  note_keys?: Uint8Array[] | null;
+  note_secret: Uint8Array;
+}
 
 export type Message =
   | ({ type: "job" } & Job)
   | ({ type: "ack" } & PoolAck)
   | ({ type: "grant" } & Grant)
-  | { type: "history"; acks: PoolAck[]; next_cursor?: number | null; chain_hash?: Uint8Array | null }
+  | ({ type: "history" } & HistoryPage)
   | { type: "refusal"; cause: string; retry_after_seconds: number }
   | { type: "rejection"; cause: string; message: string };
 

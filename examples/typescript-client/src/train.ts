@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { AckLog } from "./ack-log.js";
 import { loadBundle } from "./bundle.js";
 import { type Batch, computePayload, createSession, packBatches, tokenizeNotes } from "./forward.js";
+import { applyMask } from "./note-keys.js";
 import { createResponseError, type Job, type Pool, type PoolAck } from "./pool.js";
 import { computePayloadHash, deriveSeed, extendChainHash, Front } from "./replay.js";
 import { UploadLog } from "./upload-log.js";
@@ -17,7 +18,8 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   const bundle = await loadBundle(pool, job, jobDirectory);
   const { job_id, base_digest, device: settings } = bundle.manifest;
   const session = await createSession(bundle);
-  let notes = tokenizeNotes(bundle, texts);
+  const allNotes = tokenizeNotes(bundle, texts);
+  let notes = allNotes; // Without the rejected ones.
   let batches: Batch[] = []; // The rest of the current pass.
   const uploads = new UploadLog(join(jobDirectory, "uploads.jsonl"));
   const front = new Front(settings, bundle.tensors);
@@ -45,7 +47,10 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
   for (;;) {
     const step = { device_id: pool.credential.id, sequence: front.sequence + 1, chain_hash: front.chainHash };
     let response = await pool.sendMessage("begin", { job_id, base_digest, ...step, last_ticket: lastTicket });
-    if (batches.length === 0) batches = packBatches(bundle, notes, uploads.countPasses(front.sequence));
+    if (batches.length === 0) {
+      uploads.countPasses(allNotes, front.sequence, settings.max_passes_per_note);
+      batches = packBatches(bundle, notes);
+    }
     // Exit only after a response that the server sends once it has checked the sequence and chain hash.
     const isDone = stepCount === 0 || batches.length === 0;
     if (response.type === "grant") {
@@ -55,8 +60,10 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       writeFileSync(ticketPath, lastTicket);
       const [batch] = batches;
       const payload = await computePayload(session, bundle, front, batch, response.seed);
+      const noteKeys = BigUint64Array.from(batch, (note) => note.noteKey);
+      if (response.note_secret) payload.note_keys = applyMask(new Uint8Array(noteKeys.buffer), response.note_secret, response.seed);
       submittedHash = computePayloadHash(payload);
-      uploads.appendUpload({ sequence: step.sequence, keys: batch.map((note) => note.key), payloadHash: submittedHash.toString("hex") });
+      uploads.appendEntries([{ sequence: step.sequence, keys: Array.from(noteKeys, String), payloadHash: submittedHash.toString("hex") }]);
       response = await pool.sendMessage("submit", { ticket: response.ticket, payload });
       submittedSequence = step.sequence;
       if (response.type === "ack" && !submittedHash.equals(response.payload_hash)) {
@@ -65,7 +72,8 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
     }
 
     if (response.type === "ack") {
-      commitAcks([response]);
+      // Only the history has the note keys of another device's upload.
+      commitAcks(submittedHash?.equals(response.payload_hash) ? [response] : await fetchHistory(pool, job_id, front));
     } else if (response.type === "refusal") {
       if (response.cause === "finished") return front;
       if (response.cause === "paused" && isDone) {
@@ -105,9 +113,13 @@ async function fetchHistory(pool: Pool, jobId: string, front: Front): Promise<Po
   let cursor: number | null = null;
   let poolChainHash: Uint8Array | null | undefined;
   for (;;) {
-    const response = await pool.sendMessage("history", { job_id: jobId, after_sequence: front.sequence, cursor });
+    const response = await pool.sendMessage("history", { job_id: jobId, after_sequence: front.sequence, cursor, includes_note_keys: true });
     if (response.type === "refusal") continue;
     if (response.type !== "history") throw createResponseError(response);
+    for (const [index, keys] of (response.note_keys ?? []).entries()) {
+      const ack = response.acks[index];
+      if (keys.length > 0) ack.noteKeys = [...new BigUint64Array(applyMask(keys, response.note_secret, ack.seed).buffer)];
+    }
     acks = response.acks.concat(acks);
     poolChainHash ??= response.chain_hash;
     cursor = response.next_cursor ?? null;

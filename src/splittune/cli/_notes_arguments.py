@@ -10,12 +10,20 @@ from splittune.notes.tables import CsvDialect
 
 
 def add_notes_arguments(
-    parser: argparse.ArgumentParser, *, uses_devices: bool = False, uses_sites: bool = False
+    parser: argparse.ArgumentParser,
+    *,
+    uses_devices: bool = False,
+    uses_sites: bool = False,
+    uses_ids: bool = False,
 ) -> None:
     group = parser.add_argument_group("notes files")
     add = group.add_argument
     add("--notes-format", choices=get_args(FileFormat), help="(default: by the file's extension)")
     add("--text-column", metavar="NAME", help="column or field of the notes")
+    if uses_ids:
+        add(
+            "--id-column", metavar="NAME", help="column or field that identifies each note in the pass counts"
+        )
     _add_table_arguments(group, uses_devices=uses_devices, uses_sites=uses_sites)
 
 
@@ -54,4 +62,5 @@ def get_notes_format(arguments: argparse.Namespace) -> NotesFormat:
         text_column=arguments.text_column,
         device_column=arguments.device_column,
         site_column=arguments.site_column,
+        id_column=arguments.id_column,
     )

@@ -41,7 +41,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="adopt the pool's list of acks if it differs, as after restoring the pool from a backup",
     )
-    add_notes_arguments(parser)
+    add_notes_arguments(parser, uses_ids=True)
 
 
 def run_command(arguments: argparse.Namespace) -> int:

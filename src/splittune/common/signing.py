@@ -51,6 +51,11 @@ class Signer:
     def __init__(self, signing_key: bytes) -> None:
         self._token_key = hmac.digest(signing_key, b"splittune token", "sha256")
         self._ticket_key = hmac.digest(signing_key, b"splittune ticket", "sha256")
+        self._note_key = hmac.digest(signing_key, b"splittune note secret", "sha256")
+
+    def derive_note_secret(self, device_id: str) -> bytes:
+        """Return `Grant.note_secret`. Unlike a token, it does not depend on the device's site."""
+        return _compute_signature(self._note_key, device_id.encode())
 
     def sign_token(self, identity: Identity) -> str:
         return base64.b64encode(_sign_claims(self._token_key, identity)).decode()

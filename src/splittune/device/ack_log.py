@@ -14,14 +14,15 @@ from splittune.common.errors import InvalidInputError
 from splittune.device.frame_file import FrameFile, read_frames
 
 ACK_LOG_FORMAT_VERSION = 1
+ARCHIVE_FILE_NAME = "acks.diverged-{}.log"  # With the chain hash of a log that a reset has discarded.
 
 
 class AckRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     step_number: int
     seed: int
     scalar: float
-    segment_keys: tuple[int, ...]  # The notes that the step used; empty if they are unknown.
-    pass_marker: bytes = b""  # The end of the payload hash; absent from logs of release 0.1.
+    note_keys: tuple[int, ...]  # Unmasked; see `PassCounts`. Empty if they are unknown.
+    pass_marker: bytes = b""  # Of a step that a release before 0.4.0 took; see `passes.legacy`.
 
 
 def read_records(path: Path, size_bytes: int = -1) -> Iterator[AckRecord]:

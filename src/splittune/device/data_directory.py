@@ -4,6 +4,7 @@
 |-----------------|--------------------------------------------------------------------|
 | `lock`          | Locked by the running device                                       |
 | `job.json`      | The `JobDescription` of the job that the device last followed      |
+| `notes.sqlite`  | The notes of `Device.add_notes`, which all jobs use                |
 | `job-ID/`       | Logs, snapshot and last ticket; kept when the job is replaced      |
 | `job-ID/bundle` | The downloaded bundle                                              |
 """
@@ -23,6 +24,10 @@ from splittune.protocol.server_list import normalize_url
 @dataclass(frozen=True)
 class DataDirectory:
     path: Path
+
+    @property
+    def note_store_path(self) -> Path:
+        return self.path / "notes.sqlite"
 
     def get_state_directory(self, job_id: str) -> Path:
         return self.path / f"job-{quote(job_id, safe='')}"

@@ -20,7 +20,8 @@ from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.data_directory import DataDirectory
 from splittune.device.download import download_bundle, find_missing_files
 from splittune.device.files import lock_directory
-from splittune.device.note_source import NoteSource, validate_text
+from splittune.device.note_source import NoteSource, normalize_note_ids, normalize_texts, validate_text
+from splittune.device.note_store import NoteStore
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
@@ -94,7 +95,8 @@ class Device:
         self._closed_step_count = 0  # Of the previous session, while the next one is being opened.
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
-            self._notes = NoteSource(notes, notes_format, self._directory.path)
+            self._store = NoteStore(self._directory.note_store_path, sync_writes=self._options.sync_writes)
+            self._notes = NoteSource(notes, notes_format, self._directory.path, self._store)
             self._recorder = EventRecorder(credential.id, self._options)
             resources.callback(self._recorder.close)
             urls = [urls] if isinstance(urls, str) else urls
@@ -147,9 +149,36 @@ class Device:
             progress_timeout_seconds=self._options.min_request_timeout_seconds,
         )
 
-    def add_notes(self, texts: Iterable[str]) -> None:
-        """Train on texts too. They are kept in memory only, but their pass counts are durable."""
-        self._notes.add_texts(texts)
+    def add_notes(self, texts: Iterable[str], note_ids: Iterable[str] | None = None) -> list[str]:
+        """Store texts in data_directory, train on them until they are removed, and return their ids.
+
+        Adding a note again with the same id changes nothing. Without note_ids, the nth addition of a text
+        since the constructor has the same id at each start.
+        """
+        self._check_open()
+        texts = normalize_texts(texts)
+        if note_ids is None:
+            return self._store.add_notes(texts, None)
+        note_ids = normalize_note_ids(note_ids)
+        if len(note_ids) != len(texts):
+            raise InvalidInputError(f"note_ids has {len(note_ids)} ids; expected {len(texts)}, as texts has")
+        if len(set(note_ids)) < len(set(zip(note_ids, texts, strict=True))):
+            raise InvalidInputError("note_ids gives two different texts the same id")
+        return self._store.add_notes(texts, note_ids)
+
+    def get_note_ids(self) -> list[str]:
+        """Return the ids of the added notes, oldest first."""
+        return [note_id for _, note_id, _, _ in self._store.read_notes()]
+
+    def remove_notes(self, note_ids: Iterable[str]) -> int:
+        """Delete added notes, and return how many were found. Waits for an attempt in progress."""
+        if not (note_ids := normalize_note_ids(note_ids)):
+            return 0
+        with self._lock:
+            self._check_open()
+            state = self._session.get_state() if self._session else None
+            with state.track_removal() if isinstance(state, FrontState) else contextlib.nullcontext():
+                return self._store.remove_notes(note_ids)
 
     def run_step(self, due_time: float | None = None, timeout_seconds: float | None = None) -> StepResult:
         """Take one step, retrying through refusals and failures. Blocks while the device is paused.
@@ -276,6 +305,10 @@ class Device:
             self._is_closed = True
             self._resources.close()
 
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise SplittuneError("the device is closed")
+
     def _retry_operation(
         self,
         operation: Callable[[JobSession], _Result],
@@ -326,8 +359,7 @@ class Device:
         should_continue: Callable[[], bool],
     ) -> _Result:
         with self._hold_lock(deadline, should_continue):
-            if self._is_closed:
-                raise SplittuneError("the device is closed")
+            self._check_open()
             client = self._client
             client.sequence, client.due_time = self.step_count + 1, due_time
             client.max_timeout_seconds = deadline - time.monotonic()

@@ -1,4 +1,4 @@
-"""A device's notes: a file that another program appends to, and texts passed through the API."""
+"""A device's notes: a file that another program appends to, or a list, and those of a `NoteStore`."""
 
 import codecs
 import contextlib
@@ -6,11 +6,13 @@ import logging
 import os
 import time
 import zlib
+from array import array
 from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO
 
 from splittune.common.errors import InvalidInputError
+from splittune.device.note_store import NoteStore
 from splittune.device.passes.compact import TextList
 from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
 from splittune.notes.reader import NotesReader, validate_note_text
@@ -34,14 +36,18 @@ class NoteSource:
         notes: str | os.PathLike[str] | Iterable[str],
         notes_format: NotesFormat = DEFAULT_NOTES_FORMAT,
         temporary_directory: Path | None = None,
+        store: NoteStore | None = None,
     ) -> None:
         """notes is a path or the texts. Raises InvalidInputError or OSError if the file is unreadable."""
         self._notes_format = notes_format
         self._temporary_directory = temporary_directory
         self._path: Path | None = None
         self._texts = TextList(temporary_directory)
-        self._added_texts: list[str] = []
-        self._copied_count = 0  # Of _added_texts that are in _texts.
+        self._store = store
+        self._added_indexes = array("I")  # Of the store's notes in _texts.
+        self._added_position = self._deletion_count = 0  # The store's last copied note, and its deletions.
+        self._change_count: int | None = None  # The store's, if _texts has all its notes.
+        self._has_list = True
         self._reader: NotesReader | None = None  # None after an error.
         self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
         self._is_content_invalid = False  # No append can correct it.
@@ -55,7 +61,22 @@ class NoteSource:
             if not self._texts:
                 logger.warning("%s has no notes yet", path)
         else:
-            self.add_texts(notes)
+            for text in filter(None, normalize_texts(notes)):
+                self._texts.append_text(text)
+            self._has_list = len(self._texts) > 0
+
+    @property
+    def listed_note_count(self) -> int | None:
+        """The number of notes in the file or the list, or None if neither was given."""
+        return len(self._texts) - len(self._added_indexes) if self._has_list else None
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the texts are those of a list, or of a file that no writer has just changed."""
+        if self._path is None:
+            return True
+        is_read = self._reader is not None and self._completion_time is None
+        return is_read and time.time() - self._file_state[2] / 1e9 >= UNTERMINATED_LINE_DELAY_SECONDS
 
     def should_wait_for_last_line(self) -> bool:
         """Return whether the texts lack a last line that will probably follow.
@@ -68,15 +89,6 @@ class NoteSource:
         if self._pending_deadline is None:
             self._pending_deadline = now + _MAX_PENDING_DELAY_COUNT * UNTERMINATED_LINE_DELAY_SECONDS
         return now < self._pending_deadline
-
-    def add_texts(self, texts: Iterable[str]) -> None:
-        """Add notes that are not in the file. Thread-safe."""
-        if isinstance(texts, str):
-            raise InvalidInputError("texts must be a list of notes, not one string")
-        texts = list(texts)
-        for text in texts:
-            validate_text(text)
-        self._added_texts.extend([text.strip() for text in texts if text.strip()])
 
     def get_texts(self) -> TextList:
         """Return the current notes: the same object for as long as notes are only appended."""
@@ -95,10 +107,34 @@ class NoteSource:
             except BaseException:  # Such as KeyboardInterrupt, after which the application may continue.
                 self._schedule_reread()
                 raise
-        for text in self._added_texts[self._copied_count :]:
-            self._texts.append_text(text)
-            self._copied_count += 1
+        if self._store is not None and self._store.change_count != self._change_count:
+            self._copy_added_notes(self._store)
         return self._texts
+
+    def _copy_added_notes(self, store: NoteStore) -> None:
+        change_count, deletion_count = store.change_count, store.deletion_count
+        if deletion_count != self._deletion_count:
+            texts, added_indexes = TextList(self._temporary_directory), set(self._added_indexes)
+            for index in range(len(self._texts)):
+                if index not in added_indexes:
+                    texts.append_blob(self._texts.get_blob(index))
+            self._replace_texts(texts)
+            self._deletion_count = deletion_count
+        with contextlib.closing(store.read_notes(self._added_position)) as notes:
+            for position, note_id, text, has_explicit_id in notes:
+                self._texts.append_text(text, note_id if has_explicit_id else "")
+                self._added_indexes.append(len(self._texts) - 1)
+                self._added_position = position
+        self._change_count = change_count
+
+    def _replace_texts(self, texts: TextList) -> None:
+        """texts has none of the store's notes."""
+        self._texts, self._added_indexes, self._added_position, self._change_count = (
+            texts,
+            array("I"),
+            0,
+            None,
+        )
 
     def _delay_completion(self) -> None:
         self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
@@ -163,14 +199,14 @@ class NoteSource:
         texts = TextList(self._temporary_directory)
         reader = NotesReader(path, self._notes_format, reads_only_text=True)
         self._read_notes(reader, file, texts, is_complete=is_complete)
-        self._texts, self._copied_count = texts, 0
+        self._replace_texts(texts)
 
     def _read_notes(self, reader: NotesReader, file: BinaryIO, texts: TextList, *, is_complete: bool) -> None:
         self._reader, self._is_content_invalid = None, False
         text_count = len(texts)
         try:
             for note in reader.read_notes(file, is_complete=is_complete):
-                texts.append_text(note.text)
+                texts.append_text(note.text, note.note_id)
             self._verify_read(reader, file, texts, text_count)
             self._reader = reader
             if not reader.has_held_line:
@@ -195,6 +231,27 @@ class NoteSource:
             logger.warning("%s changed while it was read; reading it again", self._path)
             texts.truncate_blobs(text_count)
             raise _FileChangedError
+
+
+def normalize_texts(texts: Iterable[str]) -> list[str]:
+    """Return texts without surrounding whitespace. Raises InvalidInputError unless each is a valid note."""
+    if isinstance(texts, str):
+        raise InvalidInputError("texts must be a list of notes, not one string")
+    texts = list(texts)
+    for text in texts:
+        validate_text(text)
+    return [text.strip() for text in texts]
+
+
+def normalize_note_ids(note_ids: Iterable[str]) -> list[str]:
+    """Return note_ids without surrounding whitespace. Raises InvalidInputError for an empty or invalid id."""
+    if isinstance(note_ids, str):
+        raise InvalidInputError("note_ids must be a list of ids, not one string")
+    note_ids = list(note_ids)
+    for note_id in note_ids:
+        if not isinstance(note_id, str) or not note_id.strip():
+            raise InvalidInputError(f"note_id={note_id!r:.60} must be a non-empty string")
+    return normalize_texts(note_ids)
 
 
 def validate_text(text: object) -> None:

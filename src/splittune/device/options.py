@@ -12,8 +12,8 @@ from splittune.protocol.events import Event
 class DeviceOptions:
     # Steps between snapshots of the front; a restart replays at most this many. None disables them.
     snapshot_interval_steps: int | None = 2048
-    # False skips the fsync of each ack. After a power loss the device then downloads the missing acks, and
-    # may exceed its pass limit. For emulated fleets that share one disk.
+    # False skips the fsync of each ack and of added notes. After a power loss the device then downloads the
+    # missing acks, and may have lost notes. For emulated fleets that share one disk.
     sync_writes: bool = True
     # Lower bound of the request timeout, which adapts to the pool's response time.
     min_request_timeout_seconds: float = 5.0

@@ -120,7 +120,6 @@ class FrontRuntime:
             plus=plus,
             minus=minus,
             encoding=encoding,
-            pass_marker=step.pass_marker,
         )
 
     def compute_activations(self, front: Front, input_ids: list[int]) -> npt.NDArray[np.float16]:

@@ -8,7 +8,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import NamedTuple
@@ -21,10 +21,10 @@ from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.options import DeviceOptions
-from splittune.device.passes.pass_logs import SentStep
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
 from splittune.device.state import ComputedStep, DeviceState, FrontState
+from splittune.device.upload_log import SentStep
 from splittune.protocol.activations import select_encoding
 from splittune.protocol.events import (
     AckEvent,
@@ -35,7 +35,14 @@ from splittune.protocol.events import (
     SubmitEvent,
     get_ack_fields,
 )
-from splittune.protocol.identifiers import derive_device_key, derive_seed, hash_payload, hash_steps
+from splittune.protocol.identifiers import (
+    derive_device_key,
+    derive_seed,
+    hash_payload,
+    hash_steps,
+    mask_note_keys,
+    unmask_note_keys,
+)
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     Ack,
@@ -168,12 +175,12 @@ class JobSession:
                     return StepResult(StepStatus.IDLE)
                 reply = self._take_grant() or self._begin_step(state)
                 if isinstance(reply, Ack):
-                    return self._finish_step(reply)
+                    return self._receive_ack(reply)
                 encoding = select_encoding(reply.encodings)
                 if (step := state.compute_step(reply.seed, encoding)) is None:
                     return StepResult(StepStatus.IDLE)
                 pending.upload = self._prepare_upload(reply, step)
-            return self._finish_step(self._submit_upload(pending.upload))
+            return self._receive_ack(self._submit_upload(pending.upload))
         except RetryableError as error:
             # After a server failure, another server accepts the same upload.
             if error.cause not in (None, RefusalCause.UNAVAILABLE):
@@ -193,11 +200,11 @@ class JobSession:
             self._update_history_pages(pages, state.step_count)
         while not pages or pages[-1].next_cursor is not None:
             cursor = pages[-1].next_cursor if pages else None
-            request = HistoryRequest(job_id=self.job_id, after_sequence=state.step_count, cursor=cursor)
-            pages.append(self._client.read_history(request))
+            pages.append(self._read_history(state.step_count, cursor))
             if pages[-1].next_cursor is not None:
                 self._client.record_progress()
         acks = [ack for page in reversed(pages) for ack in page.acks]
+        note_keys = [keys for page in reversed(pages) for keys in _read_note_keys(page)]
         pool_chain_hash = pages[0].chain_hash
         pages.clear()
         if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
@@ -206,14 +213,11 @@ class JobSession:
                 f"diverged: the device's {state.step_count} acks are not a prefix of the pool's list"
             )
             self._client.raise_with_backoff("the ack log was reset")
-        if len(acks) == 1:
-            is_own_step = acks[0].payload_hash in self._pending.sent_steps
-            result = self._finish_step(acks[0])
-            if is_own_step:
-                self._restored_result = result
+        if len(acks) == 1 and acks[0].payload_hash in self._pending.sent_steps:
+            self._restored_result = self._finish_step(acks[0], self._pending.sent_steps[acks[0].payload_hash])
         elif acks:
             logger.info("Replaying %d steps from the pool's history", len(acks))
-            self._commit_acks(acks)
+            self._commit_acks(acks, note_keys)
 
     def complete_text(
         self, text: str, max_token_count: int, weights: WeightKind | None, partial: PartialCompletion
@@ -262,10 +266,16 @@ class JobSession:
             if self._recorder.is_enabled and (digest := state.compute_digest()):
                 self._recorder.record_event(DigestEvent, state.step_count, digest=digest, reason=reason)
 
+    def _read_history(self, after_sequence: int, cursor: int | None = None) -> HistoryPage:
+        request = HistoryRequest(
+            job_id=self.job_id, after_sequence=after_sequence, cursor=cursor, includes_note_keys=True
+        )
+        return self._client.read_history(request)
+
     def _update_history_pages(self, pages: list[HistoryPage], step_count: int) -> None:
         """Add the pool's later acks to an interrupted download, or discard it if they do not extend it."""
         last_sequence = next((page.acks[-1].sequence for page in pages if page.acks), step_count)
-        page = self._client.read_history(HistoryRequest(job_id=self.job_id, after_sequence=last_sequence))
+        page = self._read_history(last_sequence)
         steps = ((ack.seed, ack.scalar) for ack in page.acks)
         if pages[0].chain_hash and hash_steps(pages[0].chain_hash, steps) == page.chain_hash:
             pages.insert(0, page)
@@ -315,11 +325,13 @@ class JobSession:
         self.get_state().store_ticket(grant.ticket)
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _EncodedUpload:
-        marker = step.payload.pass_marker[-grant.max_pass_marker_size_bytes :]
-        payload = msgspec.structs.replace(step.payload, pass_marker=marker)
+        payload = step.payload
+        if grant.note_secret:
+            note_keys = mask_note_keys(step.note_keys, grant.note_secret, grant.seed)
+            payload = msgspec.structs.replace(payload, note_keys=note_keys)
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
-        sent_step = SentStep(payload.token_count, step.segment_keys)
+        sent_step = SentStep(payload.token_count, step.note_keys)
         self.get_state().record_upload(payload_hash, sent_step)
         self._pending.sent_steps[payload_hash] = sent_step
         # A grant that expires unused would take capacity from other devices.
@@ -344,19 +356,31 @@ class JobSession:
         step = self._pending.sent_steps.get(ack.payload_hash)
         return step or self.get_state().find_upload(ack.payload_hash)
 
-    def _finish_step(self, ack: Ack) -> StepResult:
-        step = self._find_sent_step(ack)
+    def _receive_ack(self, ack: Ack) -> StepResult:
+        if step := self._find_sent_step(ack):
+            return self._finish_step(ack, step)
+        # Another device sent the upload, or its record is lost. Only the history has its note keys.
+        sent_bytes = self._pending.sent_bytes
+        self.restore_acks()
+        if self.get_state().step_count < ack.sequence:
+            self._client.raise_with_backoff(f"the pool's history lacks sequence={ack.sequence}")
+        latency_seconds = time.time() - self._client.due_time
+        return StepResult(
+            StepStatus.ACKED, msgspec.structs.replace(ack, next_grant=None), 0, latency_seconds, sent_bytes
+        )
+
+    def _finish_step(self, ack: Ack, step: SentStep) -> StepResult:
         result = StepResult(
             StepStatus.ACKED,
             ack if ack.next_grant is None else msgspec.structs.replace(ack, next_grant=None),
-            token_count=step.token_count if step else 0,
+            token_count=step.token_count,
             latency_seconds=time.time() - self._client.due_time,
             sent_bytes=self._pending.sent_bytes,
         )
         self._ack_time = time.monotonic()
         # The ack is logged before the bundle is read, and the next attempt repairs the bundle.
         with contextlib.suppress(DamagedFileError):
-            self._commit_acks([ack])
+            self._commit_acks([ack], [step.note_keys])
             if ack.next_grant is not None:
                 self._pending.grant = ack.next_grant
                 self._accept_grant(ack.next_grant, ack.sequence + 1)
@@ -365,10 +389,10 @@ class JobSession:
         self.step_count = ack.sequence
         return result
 
-    def _commit_acks(self, acks: Sequence[Ack]) -> None:
+    def _commit_acks(self, acks: Sequence[Ack], note_keys: Sequence[tuple[int, ...]]) -> None:
         state = self.get_state()
         records = []
-        for sequence, ack in enumerate(acks, state.step_count + 1):
+        for sequence, (ack, keys) in enumerate(zip(acks, note_keys, strict=True), state.step_count + 1):
             step = self._find_sent_step(ack)
             self._record_ack(ack, step)
             seed = derive_seed(self.job_id, self._device_key, sequence)
@@ -376,11 +400,10 @@ class JobSession:
                 raise SplittuneError(
                     f"the pool sent {ack}; expected {sequence=}, {seed=} and a finite scalar"
                 )
-            segment_keys, marker = (
-                step.segment_keys if step else (),
-                ack.payload_hash[-MAX_PASS_MARKER_SIZE_BYTES:],
-            )
-            records.append(AckRecord(ack.step_number, seed, ack.scalar, segment_keys, marker))
+            # Only the steps of earlier releases lack keys in the history, and end with a marker.
+            marker = b"" if keys else ack.payload_hash[-MAX_PASS_MARKER_SIZE_BYTES:]
+            keys = step.note_keys if step else keys
+            records.append(AckRecord(ack.step_number, seed, ack.scalar, keys, marker))
 
         self._recorder.sync_events()
         self._state = None  # An exception in the next call, KeyboardInterrupt too, can tear the front.
@@ -439,12 +462,18 @@ class JobSession:
     def _exclude_upload(self, upload: _EncodedUpload, error: RejectedError) -> None:
         """Split the step or skip its only note. Raises error if that was the last of too many notes."""
         state, pending = self.get_state(), self._pending
-        is_single_note = len(upload.step.segment_keys) == 1
+        is_single_note = len(upload.step.note_keys) == 1
         logger.warning("%s: %s", "Skipping a note" if is_single_note else "Splitting a step", error)
         del pending.sent_steps[upload.payload_hash]
-        state.exclude_segments(upload.step.segment_keys)
+        state.exclude_segments(upload.step.note_keys)
         if is_single_note:
             mean_step_tokens = self.runtime.manifest.device.mean_step_tokens
             pending.skipped_token_count += min(upload.step.token_count, mean_step_tokens)
             if pending.skipped_token_count >= _MAX_SKIPPED_STEPS * mean_step_tokens and not state.has_notes():
                 raise error
+
+
+def _read_note_keys(page: HistoryPage) -> Iterator[tuple[int, ...]]:
+    """Yield the unmasked keys of each ack. A step of a release before 0.4.0 has none."""
+    for ack, keys in zip(page.acks, page.note_keys or [b""] * len(page.acks), strict=True):
+        yield unmask_note_keys(keys, page.note_secret, ack.seed)

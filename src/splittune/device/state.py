@@ -10,21 +10,22 @@ from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import msgspec
-import numpy as np
 from safetensors import SafetensorError
 from safetensors.numpy import save_file
 
 from splittune.common.checked_file import CheckedFile
 from splittune.common.durability import commit_file
 from splittune.common.errors import InvalidInputError
-from splittune.device.ack_log import AckLog, AckRecord, read_records
+from splittune.device.ack_log import ARCHIVE_FILE_NAME, AckLog, AckRecord
 from splittune.device.note_source import NoteSource
 from splittune.device.options import DeviceOptions
-from splittune.device.passes.compact import Keys
+from splittune.device.passes.legacy import LegacyPasses
+from splittune.device.passes.note_index import NoteKind
 from splittune.device.passes.packer import NotePacker
-from splittune.device.passes.pass_logs import RecoveredPassLog, SentStep, UploadLog
+from splittune.device.passes.removals import RemovalLog
 from splittune.device.replay.front import Front, read_header
 from splittune.device.runtime import FrontRuntime
+from splittune.device.upload_log import SentStep, UploadLog
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
 from splittune.protocol.messages import Encoding, StepPayload
 
@@ -34,10 +35,7 @@ ACK_LOG_FILE_NAME = "acks.log"
 SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
-RECOVERED_PASS_LOG_FILE_NAME = "recovered-passes.log"
-# The notes from which passes were last recovered, as little-endian uint64. Markers match no damaged key.
-RECOVERED_KEYS_FILE_NAME = "recovered-segment-keys"
-_ARCHIVE_FILE_NAME = "acks.diverged-{}.log"
+REMOVAL_LOG_FILE_NAME = "removals.log"
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +54,7 @@ class _SnapshotHeader(msgspec.Struct, frozen=True):
 
 class ComputedStep(NamedTuple):
     payload: StepPayload
-    segment_keys: tuple[int, ...] = ()  # The notes that the step uses.
+    note_keys: tuple[int, ...] = ()  # Unmasked; see `PassCounts`.
 
 
 class DeviceState(ABC):
@@ -91,7 +89,7 @@ class DeviceState(ABC):
     def warm_up(self) -> None:  # noqa: B027
         """Do the work that only a first step needs."""
 
-    def exclude_segments(self, segment_keys: Iterable[int]) -> None:  # noqa: B027
+    def exclude_segments(self, note_keys: Iterable[int]) -> None:  # noqa: B027
         """Stop using the notes of a step that the pool rejected."""
 
     def store_ticket(self, ticket: bytes) -> None:
@@ -150,19 +148,17 @@ class FrontState(DeviceState):
         self._snapshot_step_count = self.front.step_count
         self._apply_records(itertools.islice(self._log.read_records(), self.front.step_count, None))
         self.step_count = self.front.step_count
-        self._uploads = UploadLog(directory / UPLOAD_LOG_FILE_NAME, sync_writes=options.sync_writes)
-        self._recovered_passes = RecoveredPassLog(
-            directory / RECOVERED_PASS_LOG_FILE_NAME, self.step_count, sync_writes=options.sync_writes
-        )
-        self._unstored_passes: list[Keys] = []
+        self._uploads = UploadLog(directory / UPLOAD_LOG_FILE_NAME)
         self._is_packer_intact = True
-        self.packer = NotePacker(
-            runtime.tokenizer, manifest.device, (), directory, marker_secret, self._unstored_passes.append
+        self.packer = packer = NotePacker(runtime.tokenizer, manifest.device, (), directory)
+        packer.record_passes(key for record in self._log.read_records() for key in record.note_keys)
+        self._removals = RemovalLog(
+            directory / REMOVAL_LOG_FILE_NAME, packer, sync_writes=options.sync_writes
         )
-        self.packer.record_passes(self._recovered_passes.read_keys())
-        self.packer.record_passes(key for record in self._log.read_records() for key in record.segment_keys)
-        self.packer.record_markers(record.pass_marker for record in self._log.read_records())
-        self.packer.restore_passes(_select_markers(self._log.read_records()))
+        self._legacy = LegacyPasses(
+            directory, packer, self.step_count, marker_secret, sync_writes=options.sync_writes
+        )
+        self._legacy.markers.add_records(self._log.read_records())
         if self.step_count and not self._snapshot_step_count and (directory / SNAPSHOT_FILE_NAME).exists():
             self._save_snapshot()  # Replaces the ignored one, which an idle device would keep.
 
@@ -171,30 +167,39 @@ class FrontState(DeviceState):
             step = packer.pack_step(seed)
         if step is None:
             return None
-        return ComputedStep(
-            self._runtime.compute_payload(self.front, step, seed, encoding), step.segment_keys
-        )
+        return ComputedStep(self._runtime.compute_payload(self.front, step, seed, encoding), step.note_keys)
 
     def is_intact(self) -> bool:
         return self.front.is_intact and self._is_packer_intact
 
     def has_notes(self) -> bool:
         """Read new notes, and return whether any note is below the pass limit."""
-        texts = None if self._notes is None else self._notes.get_texts()
+        self._read_notes()
         with self._update_packer() as packer:
-            if texts is not None:
-                packer.set_notes(texts)
-            has_notes = packer.has_notes
-        if self._unstored_passes:
-            with contextlib.suppress(OSError):  # Only a reset needs it.
-                self.packer.segment_keys.astype("<u8").tofile(self._directory / RECOVERED_KEYS_FILE_NAME)
-            self._store_recovered_passes()
-        return has_notes
+            notes = self._notes if self._removals.is_outdated or self._removals.is_pending else None
+            if notes and not notes.is_read_discarded and not notes.should_wait_for_last_line():
+                self._removals.record_missing_notes(
+                    listed_note_count=notes.listed_note_count, is_settled=notes.is_settled
+                )
+            return packer.has_notes
 
     def is_waiting_for_notes(self) -> bool:
-        if self._notes is None or (self.packer.has_notes and not self.packer.has_unmatched_marker):
+        has_notes = self.packer.has_notes
+        if self._notes is None or (has_notes and not self._legacy.markers.has_unmatched_marker):
             return False
-        return self._notes.is_read_discarded or self._notes.should_wait_for_last_line()
+        if self._notes.is_read_discarded or self._notes.should_wait_for_last_line():
+            return True
+        return self._removals.is_pending and not has_notes
+
+    @contextlib.contextmanager
+    def track_removal(self) -> Iterator[None]:
+        """If the block removes added notes that have no explicit id, an equal text becomes a new note."""
+        self._read_notes()
+        earlier_keys = self.packer.index.select_keys(NoteKind.ADDED)
+        yield
+        self.has_notes()
+        with self._update_packer():
+            self._removals.record_removed_additions(earlier_keys)
 
     def record_upload(self, payload_hash: bytes, step: SentStep) -> None:
         self._uploads.record_upload(payload_hash, step)
@@ -208,9 +213,9 @@ class FrontState(DeviceState):
                 packer.pack_step(seed=0)
         self._runtime.warm_up(self.front)
 
-    def exclude_segments(self, segment_keys: Iterable[int]) -> None:
+    def exclude_segments(self, note_keys: Iterable[int]) -> None:
         with self._update_packer() as packer:
-            packer.exclude_segments(segment_keys)
+            packer.exclude_segments(note_keys)
 
     def compute_digest(self) -> str:
         return self.front.compute_digest()
@@ -226,19 +231,19 @@ class FrontState(DeviceState):
 
     def commit_records(self, records: Sequence[AckRecord]) -> None:
         """Log records, then apply them. If this raises, discard the object and open the directory again."""
-        records = self._restore_archived_passes(records)
+        records = self._legacy.complete_records(records, self.step_count)
         self._log.append_records(records)
         self._uploads.discard_uploads()
         super().commit_records(records)
         self._apply_records(records)
         self.front.add_pending_updates()  # Otherwise they add to the latency of the next step.
-        self.packer.record_passes(key for record in records for key in record.segment_keys)
-        self.packer.record_markers(record.pass_marker for record in records)
-        if markers := list(_select_markers(records)):
-            self.packer.restore_passes(markers)
+        if not self.packer.record_passes(key for record in records for key in record.note_keys):
+            self._removals.is_outdated = True
+        if any(record.pass_marker for record in records):
+            self._legacy.markers.add_records(records)
             if self.step_count == len(records):
-                self._restore_earlier_passes()
-            self.has_notes()  # Stores the counts while the file still has the notes that the markers cover.
+                self._legacy.recover_earlier_passes(self.step_count)
+            self._read_notes()  # Stores the counts while the file still has the notes that the markers cover.
 
     def save_snapshot_if_due(self) -> str | None:
         step_count = self.front.step_count
@@ -269,54 +274,18 @@ class FrontState(DeviceState):
 
     def discard_records(self) -> None:
         """Rename the ack log, so that the directory next opens with no steps. Discard the object after."""
-        path = self._directory / _ARCHIVE_FILE_NAME.format(self.chain_hash.hex())
+        path = self._directory / ARCHIVE_FILE_NAME.format(self.chain_hash.hex())
         commit_file(self._directory / ACK_LOG_FILE_NAME, path)
-        commit_file(self._directory / RECOVERED_PASS_LOG_FILE_NAME, _get_pass_archive_path(path))
+        self._legacy.archive_passes(path)
         logger.warning("Moved the ack log to %s", path)
 
-    def _restore_archived_passes(self, records: Sequence[AckRecord]) -> Sequence[AckRecord]:
-        """Return downloaded records with the segment keys that a log from before a reset has for their steps.
-
-        For an empty log, also restore the passes that were recovered during those steps. Both come from one
-        archive, since another may count the same pass in the other way.
-        """
-        if all(record.segment_keys for record in records):
-            return records
-
-        def read_shared_records(path: Path) -> Iterator[AckRecord]:
-            archived_records = itertools.islice(read_records(path), self.step_count, None)
-            for record, archived in zip(records, archived_records, strict=False):
-                if _identify_step(archived) != _identify_step(record):
-                    return
-                yield msgspec.structs.replace(
-                    record, segment_keys=record.segment_keys or archived.segment_keys
-                )
-
-        def rank_archive(path: Path) -> tuple[int, int]:
-            has_keys = [bool(record.segment_keys) for record in read_shared_records(path)]
-            return sum(has_keys), len(has_keys)
-
-        path = max(self._directory.glob(_ARCHIVE_FILE_NAME.format("*")), key=rank_archive, default=None)
-        if path is None or not (shared_records := list(read_shared_records(path))):
-            return records
-        if self.step_count == 0:
-            self._recovered_passes.copy_passes(_get_pass_archive_path(path), len(shared_records))
-            self.packer.record_passes(self._recovered_passes.read_keys())
-        return [*shared_records, *records[len(shared_records) :]]
-
-    def _restore_earlier_passes(self) -> None:
-        """Recount after a reset to a step before the last recovery. The file may have been trimmed since."""
-        try:
-            segment_keys = np.fromfile(self._directory / RECOVERED_KEYS_FILE_NAME, "<u8")
-        except OSError:
-            return
-        self.packer.restore_earlier_passes(segment_keys)
-        self._store_recovered_passes()
-
-    def _store_recovered_passes(self) -> None:
-        while self._unstored_passes:
-            self._recovered_passes.append_keys(self.step_count, self._unstored_passes[-1])
-            self._unstored_passes.pop()
+    def _read_notes(self) -> None:
+        texts = self.packer.index.texts if self._notes is None else self._notes.get_texts()
+        with self._update_packer() as packer:
+            self._removals.is_outdated |= texts is not packer.index.texts
+            packer.set_notes(texts)
+            self._removals.record_duplicates()
+            self._legacy.recover_passes(self.step_count)
 
     @contextlib.contextmanager
     def _update_packer(self) -> Iterator[NotePacker]:
@@ -359,20 +328,6 @@ class FrontState(DeviceState):
             logger.warning("Ignoring %s: %s", path, error)
             return None
         return front
-
-
-def _get_pass_archive_path(ack_archive_path: Path) -> Path:
-    return ack_archive_path.with_name(ack_archive_path.name.replace("acks", "recovered-passes", 1))
-
-
-def _identify_step(record: AckRecord) -> tuple[int, float]:
-    """Return what differs between two steps of one sequence, before and after a restore."""
-    return record.step_number, record.scalar
-
-
-def _select_markers(records: Iterable[AckRecord]) -> Iterable[bytes]:
-    """The passes of downloaded steps are in no record's keys. Later markers cover them and what followed."""
-    return (record.pass_marker for record in itertools.dropwhile(lambda record: record.segment_keys, records))
 
 
 def _hash_records(chain_hash: bytes, records: Iterable[AckRecord]) -> bytes:

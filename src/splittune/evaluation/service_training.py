@@ -155,7 +155,7 @@ class ServiceTraining:
         for offset, (index, step) in enumerate(steps.items()):
             sign = self._sign_rng.choice((-1, 1)) if self._sign_rng else 1
             self.acked_steps[index].append((self._derive_next_seed(index), sign * scores[offset].scalar))
-            self._packers[index].record_passes(step.segment_keys)
+            self._packers[index].record_passes(step.note_keys)
             self._last_step_numbers[index] = self.totals.step_count + offset + 1
             self.site_token_counts[self._device_sites[index]] += step.token_count
         self.totals.add_round(token_count, previous_step_numbers)

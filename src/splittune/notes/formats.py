@@ -23,6 +23,7 @@ class NotesFormat(msgspec.Struct, frozen=True, kw_only=True):
     text_column: str = "text"
     device_column: str = "device_id"
     site_column: str = "site"
+    id_column: str | None = None  # If set, every note needs an id there, by which a device identifies it.
 
     def __post_init__(self) -> None:
         try:
@@ -34,6 +35,8 @@ class NotesFormat(msgspec.Struct, frozen=True, kw_only=True):
         for name, choices in (("file_format", get_args(FileFormat)), ("csv_dialect", get_args(CsvDialect))):
             if (value := getattr(self, name)) not in (None, *choices):
                 raise InvalidInputError(f"{name}={value!r} must be one of {choices}")
+        if self.id_column is not None and not normalize_field_name(self.id_column):
+            raise InvalidInputError("id_column must not be empty")
         if not all(self.get_columns()):
             raise InvalidInputError("text_column, device_column and site_column must not be empty")
 

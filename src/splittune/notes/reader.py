@@ -38,6 +38,7 @@ class Note(msgspec.Struct, frozen=True, gc=False):
     text: str
     device_id: str | None = None
     site: str | None = None
+    note_id: str | None = None
 
 
 def read_notes(path: Path, notes_format: NotesFormat = DEFAULT_NOTES_FORMAT) -> list[Note]:
@@ -75,7 +76,10 @@ class NotesReader:
         self.file_format = notes_format.select_file_format(path)
         self._is_format_explicit = notes_format.file_format is not None
         self._columns = notes_format.get_columns()
-        self._used_columns = self._columns[:1] if reads_only_text else self._columns
+        self._used_columns = self._columns[:1] if reads_only_text else self._columns[:]
+        self._id_column = normalize_field_name(notes_format.id_column or "")
+        if self._id_column:
+            self._used_columns.append(self._id_column)
         self._text_reader = TextReader(path, notes_format.encoding)
         self._csv_parser = CsvParser(path, self._used_columns, notes_format.csv_dialect, _COLUMN_HINT)
         self._has_content = False
@@ -147,7 +151,9 @@ class NotesReader:
                         self._path, line_number, f"{text!r:.80} looks like {cause}, {hint}"
                     )
                 self._has_content = True
-                yield Note(self._validate_text(line_number, text))
+                yield Note(
+                    self._validate_text(line_number, text), note_id=self._get_id(line_number, {}, text)
+                )
 
     def _describe_other_format(self, line_number: int, line: str) -> str | None:
         """Return the format and its remedy if a file whose name selected plain text has another one."""
@@ -169,7 +175,7 @@ class NotesReader:
         if _is_null(row):
             return Note("")
         if isinstance(row, str):
-            return Note(self._validate_text(line_number, row.strip()))
+            return self._build_note(line_number, {self._columns[0]: row})
         if not isinstance(row, dict):
             raise build_line_error(self._path, line_number, f"expected a JSON object; found {row!r:.60}")
         fields: dict[str, object] = {}
@@ -184,7 +190,16 @@ class NotesReader:
 
     def _build_note(self, line_number: int, fields: Mapping[str, object]) -> Note:
         text, device_id, site = [self._get_value(line_number, fields, name) for name in self._columns]
-        return Note(self._validate_text(line_number, text), device_id or None, site or None)
+        note_id = self._get_id(line_number, fields, text)
+        return Note(self._validate_text(line_number, text), device_id or None, site or None, note_id)
+
+    def _get_id(self, line_number: int, fields: Mapping[str, object], text: str) -> str | None:
+        if not self._id_column or not text:
+            return None
+        if not (note_id := self._get_value(line_number, fields, self._id_column)):
+            cause = f"the note has no value in id_column={self._id_column!r}"
+            raise build_line_error(self._path, line_number, cause)
+        return self._validate_text(line_number, note_id)
 
     def _get_value(self, line_number: int, fields: Mapping[str, object], name: str) -> str:
         value = fields.get(name) if name in self._used_columns else None

@@ -2,7 +2,7 @@
 
 import hashlib
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from splittune.protocol.messages import MAX_PASS_MARKER_SIZE_BYTES, Encoding, StepPayload
 
@@ -34,6 +34,15 @@ def hash_steps(chain_hash: bytes, steps: Iterable[tuple[int, float]]) -> bytes:
     return chain_hash
 
 
+def mask_note_keys(note_keys: Sequence[int], note_secret: bytes, seed: int) -> bytes:
+    """Return `StepPayload.note_keys`. Without note_secret, stored keys confirm no guess of a note's text."""
+    return _apply_mask(struct.pack(f"<{len(note_keys)}Q", *note_keys), note_secret, seed)
+
+
+def unmask_note_keys(masked_keys: bytes, note_secret: bytes, seed: int) -> tuple[int, ...]:
+    return tuple(key for (key,) in struct.iter_unpack("<Q", _apply_mask(masked_keys, note_secret, seed)))
+
+
 def hash_payload(payload: StepPayload) -> bytes:
     """Return the hash by which an ack identifies the payload that was committed."""
     fields = [payload.note_lengths, payload.labels, payload.plus, payload.minus]
@@ -47,3 +56,8 @@ def hash_payload(payload: StepPayload) -> bytes:
         digest.update(field)
     marker = payload.pass_marker[:MAX_PASS_MARKER_SIZE_BYTES]
     return digest.digest()[: HASH_SIZE_BYTES - len(marker)] + marker
+
+
+def _apply_mask(content: bytes, note_secret: bytes, seed: int) -> bytes:
+    mask = hashlib.shake_128(b"splittune note keys 1" + note_secret + struct.pack("<Q", seed))
+    return (int.from_bytes(content) ^ int.from_bytes(mask.digest(len(content)))).to_bytes(len(content))

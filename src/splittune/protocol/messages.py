@@ -19,7 +19,6 @@ import msgspec
 
 PROTOCOL_VERSION = 1
 CONTENT_TYPE = "application/msgpack"
-PASS_MARKER_SIZE_BYTES = 8  # The only size that pools of releases 0.2.0 and 0.3.0 accept.
 MAX_PASS_MARKER_SIZE_BYTES = 11
 NOTE_KEY_SIZE_BYTES = 8
 
@@ -51,7 +50,7 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     minus: bytes  # One row per token.
     encoding: Encoding = Encoding.FLOAT16
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
-    # Empty, or 8 to 11 opaque bytes that become the end of the payload hash, and so return in the history.
+    # Devices of release 0.3.1 send this instead of note_keys. It becomes the end of the payload hash.
     pass_marker: bytes = b""
     # Empty, or 8 opaque bytes for each entry of note_lengths. The pool stores them with the step.
     note_keys: bytes = b""
@@ -103,8 +102,9 @@ class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
         float  # An upload that starts within this time of the grant is not expected to be stale.
     )
     encodings: tuple[str, ...]  # Those that the pool accepts. Clients skip unknown names.
-    accepts_pass_marker: bool = True  # Devices of release 0.2.0 send no marker without it.
-    max_pass_marker_size_bytes: int = PASS_MARKER_SIZE_BYTES
+    note_secret: bytes = b""  # See `mask_note_keys`. A pool without it stores no note keys.
+    # Without it, devices of release 0.3.1 send shorter markers, from which a replacement repeats passes.
+    max_pass_marker_size_bytes: int = MAX_PASS_MARKER_SIZE_BYTES
 
 
 class Ack(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="ack"):
@@ -124,6 +124,7 @@ class HistoryPage(msgspec.Struct, frozen=True, kw_only=True, tag="history"):
     next_cursor: int | None  # Selects the next older page; None on the oldest.
     chain_hash: bytes | None = None  # On the newest page only: covers all acks of the device in the pool.
     note_keys: list[bytes] | None = None  # If requested: the committed `StepPayload.note_keys` of each ack.
+    note_secret: bytes = b""  # With note_keys: that of the device's grants.
 
 
 class Prediction(msgspec.Struct, frozen=True, kw_only=True, tag="prediction"):

@@ -27,8 +27,8 @@ def pack_all_steps(packer):
     for seed in itertools.count():
         if (step := packer.pack_step(seed)) is None:
             return steps
-        assert packer.pack_step(seed).segment_keys == step.segment_keys
-        packer.record_passes(step.segment_keys)
+        assert packer.pack_step(seed).note_keys == step.note_keys
+        packer.record_passes(step.note_keys)
         steps.append(step)
 
 
@@ -42,9 +42,9 @@ def test_token_counts_have_configured_mean_and_each_note_its_passes(tokenizer, m
     assert token_counts.mean() == pytest.approx(32, rel=0.06)
     assert np.log(token_counts).std() == pytest.approx(0.6, abs=0.08)
     assert token_counts.max() <= 256
-    keys = [key for step in steps for key in step.segment_keys]
-    assert list(Counter(keys).values()) == [3] * len(texts)
-    assert len(set(keys[: len(texts)])) == len(texts)
+    keys = np.array([key for step in steps for key in step.note_keys], np.uint64).reshape(3, len(texts))
+    assert len(set(keys[0])) == len(texts)
+    assert (np.diff(np.sort(keys), axis=0) == 1).all()
 
 
 def test_long_note_is_split_without_losing_a_label(tokenizer):
@@ -83,7 +83,7 @@ def test_segment_keys_equal_those_in_released_ack_logs(tokenizer):
     packer = NotePacker(tokenizer, DeviceSettings(max_passes_per_note=1), ["a"] * repeat_count + [long_text])
     packer.record_passes(compute_key("a", occurrence, 0) for occurrence in range(1, repeat_count))
     packer.record_passes([compute_key(long_text, 1, 0)])
-    keys = [key for step in pack_all_steps(packer) for key in step.segment_keys]
+    keys = [key - 1 for step in pack_all_steps(packer) for key in step.note_keys]
     assert sorted(keys) == sorted([compute_key("a", repeat_count, 0), compute_key(long_text, 1, 1)])
 
 
@@ -106,9 +106,9 @@ def test_restarted_packer_selects_the_same_step(tokenizer):
         if seed % 75 == 0:
             restarted_packer = NotePacker(tokenizer, settings, texts)
             restarted_packer.record_passes(acked_keys)
-            assert restarted_packer.pack_step(seed).segment_keys == step.segment_keys
-        packer.record_passes(step.segment_keys)
-        acked_keys += step.segment_keys
+            assert restarted_packer.pack_step(seed).note_keys == step.note_keys
+        packer.record_passes(step.note_keys)
+        acked_keys += step.note_keys
 
 
 @pytest.mark.parametrize("has_byte_fallback", [False, True])

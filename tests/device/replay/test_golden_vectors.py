@@ -5,6 +5,9 @@ from pathlib import Path
 
 import numpy as np
 
+from splittune.device.passes.compact import TextList
+from splittune.device.passes.counts import PassCounts
+from splittune.device.passes.note_index import NoteIndex
 from splittune.device.replay.directions import generate_signs
 from splittune.device.replay.front import replay_front
 from splittune.device.replay.step_rule import StepRule
@@ -36,6 +39,24 @@ def test_payload():
     # Stored step records hold the hashes of int8 payloads. Release 0.3.1 computed this one.
     int8_hash = identifiers.hash_payload(StepPayload(**fields, encoding=Encoding.INT8))
     assert int8_hash.hex() == "983a5397a3daa6019fc7f18d46c40d1f"
+
+
+def test_note_keys():
+    note, texts = VECTORS["note"], TextList()
+    for note_id in (note["id"], None, None):
+        texts.append_text(note["text"], note_id)
+    index = NoteIndex(texts, None, 256, None)
+    index.add_new_texts()
+    identified_key, _, segment_key = index.segment_keys
+    secret, seed = bytes.fromhex(note["note_secret"]), VECTORS["steps"][0]["seed"]
+    fields = VECTORS["payload"] | {"note_keys": note["note_keys"]}
+    payload = StepPayload(**{name: bytes.fromhex(value) for name, value in fields.items()})
+    counts = PassCounts(note["max_passes_per_note"])
+    counts.note_keys.add_keys(np.uint64(identifiers.unmask_note_keys(payload.note_keys, secret, seed)))
+
+    assert (str(identified_key), str(segment_key)) == (note["identified_segment_key"], note["segment_key"])
+    assert counts.get_counts(np.uint64([segment_key]))[0] == note["pass_number"]
+    assert identifiers.hash_payload(payload).hex() == note["payload_hash"]
 
 
 def test_steps(tmp_path):

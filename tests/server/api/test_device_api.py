@@ -61,6 +61,16 @@ def test_history_returns_the_committed_note_keys_on_request(create_device):
     assert retry_refusals(lambda: device.send_message("/v1/history", request)).note_keys is None
 
 
+def test_history_has_the_note_secret_of_the_device_s_grants(create_device):
+    device, other = create_device(), create_device()
+    request = HistoryRequest(job_id=device.settings.job_id, after_sequence=0, includes_note_keys=True)
+
+    secret = retry_refusals(lambda: device.send_message("/v1/history", request)).note_secret
+
+    assert len(secret) == 16
+    assert secret == device.obtain_grant().note_secret != other.obtain_grant().note_secret
+
+
 def test_retry_gets_original_ack_from_every_server_even_if_paused_and_stale(pool, operator, create_device):
     device, other = create_device(), create_device()
     grant = device.obtain_grant()

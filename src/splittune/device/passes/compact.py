@@ -4,14 +4,18 @@ import os
 import tempfile
 import weakref
 from array import array
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
 
 Keys = npt.NDArray[np.uint64]
+Counts = npt.NDArray[np.int64]
 
+ID_SEPARATOR = b"\xff"  # It occurs in no UTF-8 text.
 _MAX_BUFFER_BYTES = 2**20
+_READ_BYTES = 2**16
 
 
 class BlobList:
@@ -33,7 +37,18 @@ class BlobList:
             return os.pread(self._file_descriptor, end - start, start)
         return self._buffer[start - self._file_size_bytes : end - self._file_size_bytes]
 
-    def append_blob(self, blob: bytes) -> None:
+    def iterate_blobs(self, start_index: int, end_index: int) -> Iterator[bytes | bytearray]:
+        """Like `get_blob` for each index of the range, with one read for many blobs."""
+        chunk, chunk_offset = b"", 0
+        for index in range(start_index, end_index):
+            start, end = self._offsets[index], self._offsets[index + 1]
+            if chunk_offset + len(chunk) < end <= self._file_size_bytes:
+                size_bytes = min(max(end - start, _READ_BYTES), self._file_size_bytes - start)
+                chunk, chunk_offset = os.pread(self._file_descriptor, size_bytes, start), start
+            is_in_chunk = end <= self._file_size_bytes
+            yield chunk[start - chunk_offset : end - chunk_offset] if is_in_chunk else self.get_blob(index)
+
+    def append_blob(self, blob: bytes | bytearray) -> None:
         """Raises OSError, and leaves the list unchanged, if the disk is full."""
         if len(self._buffer) > _MAX_BUFFER_BYTES:
             self._flush_buffer()
@@ -59,20 +74,32 @@ class BlobList:
 
 
 class TextList(BlobList):
-    def __getitem__(self, index: int) -> str:
-        return self.get_blob(index).decode()
+    """Notes. A blob is the UTF-8 text, and for a note with an id, ID_SEPARATOR and the id."""
 
-    def append_text(self, text: str) -> None:
-        self.append_blob(text.encode())
+    def __getitem__(self, index: int) -> str:
+        return self.get_blob(index).partition(ID_SEPARATOR)[0].decode()
+
+    def append_text(self, text: str, note_id: str | None = None) -> None:
+        """An empty note_id stands for a note that the application added without an id."""
+        self.append_blob(
+            text.encode() if note_id is None else text.encode() + ID_SEPARATOR + note_id.encode()
+        )
 
 
 class KeyCounter:
     """A multiset of 64-bit keys, as sorted runs whose sizes at least halve. Adding is amortized O(log n)."""
 
+    BATCH_SIZE = 2**14  # Bounds the temporary arrays of an operation on all keys.
+
     def __init__(self) -> None:
         self._runs: list[Keys] = []
 
+    def __len__(self) -> int:
+        return sum(map(len, self._runs))
+
     def add_keys(self, keys: Keys) -> None:
+        if not len(keys):
+            return
         runs, size = [keys], len(keys)
         while self._runs and len(self._runs[-1]) <= 2 * size:
             runs.append(self._runs.pop())
@@ -80,10 +107,28 @@ class KeyCounter:
         self._runs.append(np.concatenate(runs))
         self._runs[-1].sort()
 
-    def get_counts(self, keys: Keys) -> npt.NDArray[np.int64]:
+    def iterate_batches(self) -> Iterator[Keys]:
+        for run in self._runs:
+            for start in range(0, len(run), self.BATCH_SIZE):
+                yield run[start : start + self.BATCH_SIZE]
+
+    def get_counts(self, keys: Keys) -> Counts:
         order = keys.argsort()  # Ascending searches hit the cache.
         sorted_keys = keys[order]
         counts = np.zeros(len(keys), np.int64)
         for run in self._runs:
             counts[order] += run.searchsorted(sorted_keys, "right") - run.searchsorted(sorted_keys)
         return counts
+
+    def find_max_distances(self, keys: Keys, limit: int) -> Counts:
+        """Return for each key the highest d from 0 to limit for which key + d is in the set, or -1."""
+        order = keys.argsort()
+        sorted_keys = keys[order]
+        last_keys = sorted_keys + np.uint64(limit)
+        sorted_distances = np.full(len(keys), -1, np.int64)
+        for run in self._runs:
+            distances = (run[run.searchsorted(last_keys, "right") - 1] - sorted_keys).view(np.int64)
+            np.maximum(sorted_distances, distances, out=sorted_distances, where=distances <= limit)
+        distances = np.empty_like(sorted_distances)
+        distances[order] = sorted_distances
+        return distances

@@ -86,7 +86,8 @@ class Slot:
             visit.urls, visit.credential, directory, runtime=self._runtime, options=options, state=state
         )
         if state is None:
-            device.add_notes(visit.load_notes(device.step_count))
+            note_ids = device.add_notes(visit.load_notes(device.step_count))
+            device.remove_notes(set(device.get_note_ids()).difference(note_ids))  # Those of an earlier run.
         return device
 
 

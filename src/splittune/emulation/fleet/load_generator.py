@@ -50,7 +50,8 @@ class _PrecomputedState(DeviceState):
         self._payloads = payloads
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep:
-        return ComputedStep(self._payloads[seed % len(self._payloads)])
+        payload = self._payloads[seed % len(self._payloads)]
+        return ComputedStep(payload, (0,) * (len(payload.note_lengths) // 2))  # The pool stores a key a note.
 
 
 def run_load_worker(

@@ -114,7 +114,7 @@ def sample_steps(
     for _ in range(count):
         step = packer.pack_step(rng.getrandbits(53))
         assert step is not None
-        packer.record_passes(step.segment_keys)
+        packer.record_passes(step.note_keys)
         yield step
 
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -124,6 +125,9 @@ class DeviceApi:
         finally:
             self._history_readers.remove(caller.device_key)
         await self._services.steps.check_access(caller)  # The read has made the ledger current.
+        if message.includes_note_keys:
+            note_secret = self._services.secrets.signer.derive_note_secret(caller.device_id)
+            page = msgspec.structs.replace(page, note_secret=note_secret)
         return encode_response(page)
 
     async def _predict_token(self, request: web.Request, caller: Caller) -> web.Response:

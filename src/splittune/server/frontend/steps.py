@@ -11,7 +11,6 @@ from splittune.job.settings import JobSettings
 from splittune.protocol.activations import SUPPORTED_ENCODINGS
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
 from splittune.protocol.messages import (
-    MAX_PASS_MARKER_SIZE_BYTES,
     Ack,
     BeginRequest,
     Grant,
@@ -84,7 +83,7 @@ class StepRequests:
             heartbeat_seconds=self.heartbeat_seconds if has_heartbeats else permit.ack_timeout_seconds,
             lifetime_seconds=permit.lifetime_seconds,
             encodings=SUPPORTED_ENCODINGS,
-            max_pass_marker_size_bytes=MAX_PASS_MARKER_SIZE_BYTES,
+            note_secret=self._signer.derive_note_secret(caller.device_id),
         )
 
     def _build_upload(self, ticket: Ticket, request: SubmitRequest) -> Upload:

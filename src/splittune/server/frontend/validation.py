@@ -10,7 +10,6 @@ from splittune.protocol.activations import get_row_size
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     NOTE_KEY_SIZE_BYTES,
-    PASS_MARKER_SIZE_BYTES,
     Encoding,
     StepPayload,
 )
@@ -62,11 +61,9 @@ class PayloadValidator:
             raise InvalidInputError(
                 f"unseen_token_count={payload.unseen_token_count} must be between 0 and {token_count=}"
             )
-        marker_size_bytes = len(payload.pass_marker)
-        if 0 < marker_size_bytes < PASS_MARKER_SIZE_BYTES or marker_size_bytes > MAX_PASS_MARKER_SIZE_BYTES:
+        if len(payload.pass_marker) > MAX_PASS_MARKER_SIZE_BYTES:
             raise InvalidInputError(
-                f"pass_marker has {marker_size_bytes} bytes; "
-                f"expected 0, or {PASS_MARKER_SIZE_BYTES} to {MAX_PASS_MARKER_SIZE_BYTES}"
+                f"pass_marker has {len(payload.pass_marker)} bytes; the limit is {MAX_PASS_MARKER_SIZE_BYTES}"
             )
         self._validate_size("plus", payload.plus, payload.encoding, token_count)
         self._validate_size("minus", payload.minus, payload.encoding, token_count)

@@ -1,0 +1,85 @@
+"""The count of passes over each segment, derived from the note keys of acked steps (docs/protocol.md).
+
+The note key of a pass is `segment_key + generation * (max_pass_count + 1) + pass_number`, with pass numbers
+from 1. So the highest key of a segment states its whole progress, and recording a key twice changes nothing.
+Releases before 0.4.0 logged the segment key itself, once for each pass.
+"""
+
+from array import array
+
+import numpy as np
+import numpy.typing as npt
+
+from splittune.device.passes.compact import Counts, KeyCounter, Keys
+
+# Bounds of the distance from one key of a segment to its next. A wider search meets other segments' keys.
+_MIN_SEARCH_DISTANCE = 2**12
+_MAX_SEARCH_DISTANCE = 2**24
+_MIN_SEARCH_GENERATIONS = 16
+
+Flags = npt.NDArray[np.bool_]
+
+
+class PassCounts:
+    def __init__(self, max_pass_count: int) -> None:
+        self.max_pass_count = max_pass_count
+        self._generation_size = max_pass_count + 1
+        distance = max(_MIN_SEARCH_DISTANCE, _MIN_SEARCH_GENERATIONS * self._generation_size)
+        self._search_distance = min(distance, _MAX_SEARCH_DISTANCE)
+        self.note_keys = KeyCounter()
+        self.removed_keys = KeyCounter()  # The highest note key of each generation whose note was removed.
+
+    def get_counts(self, segment_keys: Keys, ignores_removal: Flags | None = None) -> tuple[Counts, Keys]:
+        """Return the pass count of each segment in its current generation, and its next note key."""
+        progress = self.get_progress(segment_keys)
+        if len(self.removed_keys):
+            offsets = self._find_highest_offsets(segment_keys)
+            distances = self.removed_keys.find_max_distances(
+                segment_keys + offsets.astype(np.uint64), self._search_distance
+            )
+            is_removed = distances >= 0 if ignores_removal is None else (distances >= 0) & ~ignores_removal
+            progress[is_removed] = self._get_next_generation((offsets + distances)[is_removed])
+        return progress % self._generation_size, segment_keys + progress.astype(np.uint64) + np.uint64(1)
+
+    def get_progress(self, segment_keys: Keys) -> Counts:
+        """Return the distance from each segment key to the note key of its latest pass, or 0."""
+        offsets = self._find_highest_offsets(segment_keys)
+        is_first = offsets == 0
+        logged_counts = self.note_keys.get_counts(segment_keys[is_first])
+        offsets[is_first] = np.minimum(logged_counts, self.max_pass_count)
+        return offsets
+
+    def derive_generation_keys(self, segment_keys: Keys, pass_counts: Counts | int = 0) -> Keys:
+        """Return the note keys that start the next generation of each segment, with pass_counts done."""
+        progress = (self.get_counts(segment_keys)[1] - segment_keys).astype(np.int64) - 1
+        return segment_keys + (self._get_next_generation(progress) + pass_counts).astype(np.uint64)
+
+    def find_unmatched_keys(self, segment_keys: "array[int]") -> Keys:
+        """Return the highest note key of each segment that is neither in segment_keys nor removed."""
+        if not len(self.note_keys):
+            return np.empty(0, np.uint64)
+        matched_keys = np.array(segment_keys, np.uint64)
+        matched_keys.sort()  # Ascending searches hit the cache.
+        for batch in np.array_split(matched_keys, 1 + len(matched_keys) // KeyCounter.BATCH_SIZE):
+            batch += self._find_highest_offsets(batch).astype(np.uint64)
+        matched_keys.sort()
+        unmatched_keys = [np.empty(0, np.uint64)]
+        for keys in self.note_keys.iterate_batches():
+            keys = keys[self.note_keys.find_max_distances(keys, self._search_distance) == 0]
+            keys = keys[self.removed_keys.find_max_distances(keys, self._search_distance) < 0]
+            is_unmatched = matched_keys.searchsorted(keys) == matched_keys.searchsorted(keys, "right")
+            unmatched_keys.append(np.unique(keys[is_unmatched]))
+        return np.concatenate(unmatched_keys)
+
+    def _find_highest_offsets(self, segment_keys: Keys) -> Counts:
+        offsets = np.zeros(len(segment_keys), np.int64)
+        indexes = np.arange(len(segment_keys))
+        while len(indexes):
+            keys = segment_keys[indexes] + offsets[indexes].astype(np.uint64)
+            distances = self.note_keys.find_max_distances(keys, self._search_distance)
+            indexes = indexes[distances > 0]
+            offsets[indexes] += distances[distances > 0]
+        return offsets
+
+    def _get_next_generation(self, offsets: Counts) -> Counts:
+        return (offsets // self._generation_size + 1) * self._generation_size

@@ -1,0 +1,111 @@
+"""`Device.add_notes` and `Device.remove_notes`."""
+
+import itertools
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from splittune.common.credentials import write_credential
+from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.device.note_store import NoteStore
+from tests.device.test_note_source import count_trained_notes
+from tests.device.test_replacement import PASS_COUNT
+
+_ADD_NOTES = """
+import itertools, sys
+from splittune.device import Device
+
+device = Device(*sys.argv[1:])
+for index in itertools.count():
+    device.add_notes([f"bin {index}", f"label {index}"])
+    print(index, flush=True)
+"""
+
+
+def test_killed_application_loses_no_added_note(pool, open_device, tmp_path):
+    write_credential(tmp_path / "credential.json", pool.credential)
+    command = [
+        sys.executable,
+        "-c",
+        _ADD_NOTES,
+        pool.urls[0],
+        tmp_path / "credential.json",
+        tmp_path / "state",
+    ]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        lines = list(itertools.islice(process.stdout, 10))
+        process.send_signal(signal.SIGKILL)
+        lines += process.stdout
+    with open_device(notes=()) as device:
+        device.train(10_000)
+
+    counts = count_trained_notes(pool)
+    assert len(counts) // 2 >= len(lines) >= 10
+    texts = [f"{word} {index}" for word in ("bin", "label") for index in range(len(counts) // 2)]
+    assert counts == dict.fromkeys(texts, PASS_COUNT)
+
+
+def test_program_that_adds_its_notes_at_each_start_repeats_no_pass(pool, open_device):
+    for directory_name in ("state", "state", "replacement", "replacement"):
+        with open_device(directory_name, ["listed"]) as device:
+            for texts in (["a", " b ", ""], ["a", "listed"]):
+                device.train(1000)
+                device.add_notes(texts)
+            device.train(1000)
+            assert len(device.get_note_ids()) == 4
+
+    assert count_trained_notes(pool) == {"a": 2 * PASS_COUNT, "b": PASS_COUNT, "listed": 2 * PASS_COUNT}
+
+
+@pytest.mark.parametrize(("note_ids", "generation_count"), [(None, 3), (["7"], 1)])
+def test_note_that_is_added_after_its_removal_is_new_unless_it_has_the_same_id(
+    pool, open_device, note_ids, generation_count
+):
+    with open_device(notes=["listed"]) as device:
+        for _ in range(2):
+            added_ids = device.add_notes(["a"], note_ids)
+            device.train(1000)
+            assert device.remove_notes([*added_ids, "unknown"]) == 1
+    with open_device(notes=["listed"]) as device:
+        device.add_notes(["a"], note_ids)
+        device.train(1000)
+
+    assert count_trained_notes(pool) == {"a": generation_count * PASS_COUNT, "listed": PASS_COUNT}
+
+
+def test_ids_distinguish_equal_texts_and_replace_changed_ones(pool, open_device):
+    for note_id in "12":
+        with open_device(notes=()) as device:
+            device.add_notes(["a", "typo"], [note_id, "3"])
+            device.add_notes(["corrected"], ["3"])
+            device.train(1000)
+
+    assert count_trained_notes(pool) == {"a": 2 * PASS_COUNT, "corrected": PASS_COUNT}
+
+
+def test_removal_frees_the_file_and_ends_the_training(pool, open_device, tmp_path):
+    with open_device(notes=()) as device:
+        device.warm_up()
+        device.add_notes([f"{index} {'x' * 200}" for index in range(2000)])
+        device.train(1)
+        device.remove_notes(device.get_note_ids())
+        assert device.train(1) == 0
+
+    assert (tmp_path / "state" / "notes.sqlite").stat().st_size < 50_000
+
+
+@pytest.mark.parametrize("note_ids", ["ab", ["1"], ["1", "1"], ["1", " "], ["1", 2], ["1", "\ud800"]])
+def test_invalid_ids_add_nothing(open_device, note_ids):
+    with open_device(notes=()) as device:
+        with pytest.raises(InvalidInputError):
+            device.add_notes(["a", "b"], note_ids)
+        assert device.get_note_ids() == []
+
+
+def test_damaged_store_is_an_error_and_stays_unchanged(tmp_path):
+    (path := tmp_path / "notes.sqlite").write_bytes(b"x" * 5000)
+    with pytest.raises(SplittuneError, match=str(path)):
+        NoteStore(path, sync_writes=True).add_notes(["a"], None)
+    assert path.read_bytes() == b"x" * 5000
