@@ -75,6 +75,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0373 A second check of the overlap test and the audit's compressed tiles](0373-second-check-of-two-tolerances.md)
 - [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
 - [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
+- [1330 Note keys in the step history](1330-note-keys-in-the-step-history.md)
 
 ## Admission and overload
 
@@ -94,26 +95,27 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0010 Fused kernels for the back](0010-fused-kernels.md). *Partly superseded by [0130](0130-int8-kernels.md).*
 - [0011 Scheduling a round without the GIL](0011-scheduling-without-the-gil.md)
 - [0012 Scalar fidelity: the keys' learning rate, and epsilon](0012-key-learning-rate.md). *Partly superseded by [0130](0130-int8-kernels.md).*
-- [0013 The scalar from the gradient at the midpoint](0013-midpoint-gradient.md)
-- [0100 int8 products, and the minus pass as a difference](0100-int8-products.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0013 The scalar from the gradient at the midpoint](0013-midpoint-gradient.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
+- [0100 int8 products, and the minus pass as a difference](0100-int8-products.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md) and [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0119 Bounding one upload's gradient](0119-gradient-clipping.md). *Partly superseded by [0215](0215-tighter-gradient-limits.md).*
-- [0130 int8 in the kernels](0130-int8-kernels.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0130 int8 in the kernels](0130-int8-kernels.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md) and [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0142 Serving without PyTorch](0142-serving-without-pytorch.md)
 - [0213 The tail of the gradient's error](0213-the-tail-of-the-gradient-error.md)
 - [0215 Tighter limits on one upload's gradient](0215-tighter-gradient-limits.md)
-- [0280 Winograd's inner product, with 7-bit codes](0280-fewer-multiplications.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0280 Winograd's inner product, with 7-bit codes](0280-fewer-multiplications.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0281 The rest of the compute phase](0281-the-rest-of-the-compute-phase.md)
 - [0282 Fewer bits for an upload's difference, and SmolLM2's scalars](0282-bits-of-an-upload.md)
-- [0350 Precise queries, keys and start token](0350-precise-queries-keys-and-start-token.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
-- [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md). *Superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
-- [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md). *Superseded by [0652](bugs/0652-sampled-gradients-by-default.md).*
+- [0350 Precise queries, keys and start token](0350-precise-queries-keys-and-start-token.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
+- [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
+- [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0353 The engine against 0.2.0](0353-the-engine-against-0.2.0.md). *Superseded by [0423](0423-the-final-engine-against-0.2.0.md).*
-- [0420 Sampling the tokens of the backward pass](0420-sampling-the-tokens-of-the-backward-pass.md). *Superseded by [0652](bugs/0652-sampled-gradients-by-default.md).*
+- [0420 Sampling the tokens of the backward pass](0420-sampling-the-tokens-of-the-backward-pass.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0421 The last bit-identical changes](0421-the-last-bit-identical-changes.md)
-- [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0423 The final engine against 0.2.0](0423-the-final-engine-against-0.2.0.md)
-- [0430 Products on Intel's AMX](0430-amx-products.md). *Superseded by [0659](bugs/0659-untested-amx-kernels.md).*
+- [0430 Products on Intel's AMX](0430-amx-products.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [1301 Int16 forward products](1301-int16-forward-products.md)
+- [1430 No setting gives wrong scalars](1430-no-setting-gives-wrong-scalars.md)
 
 ## The optimizer and its encodings
 
@@ -142,7 +144,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0229 Bounding an outlying device, and naming a site](0229-bounding-an-outlying-device.md)
 - [0270 Why the runs with two sites timed out](0270-why-two-site-runs-timed-out.md)
 - [0271 The average's window](0271-the-averages-window.md)
-- [0272 Whether the int8 front costs accuracy on GCIDE](0272-int8-front-on-gcide.md). *Superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0272 Whether the int8 front costs accuracy on GCIDE](0272-int8-front-on-gcide.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0273 The quality table of 0.3.0](0273-the-quality-table-of-0.3.0.md). *Superseded by [0391](0391-the-final-quality-table.md).*
 - [0390 The rate of large rounds, and a larger stale share](0390-the-rate-of-large-rounds.md)
 - [0391 The quality table on the final numerics](0391-the-final-quality-table.md). *Superseded by [0440](0440-the-quality-table-with-sampled-rows.md).*
@@ -158,18 +160,19 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0036 CPU and memory of an emulated device](0036-device-step-cost.md). *Partly superseded by [0162](0162-device-cpu.md).*
 - [0037 Device recovery and pass counts](0037-device-recovery-and-packing.md). *Partly superseded by [0117](0117-request-timeouts.md) and [0163](0163-pass-counts-after-a-swap.md).*
 - [0085 A second client, from the protocol page alone](0085-example-client.md)
-- [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md). *Partly superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
 - [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
 - [0471 Recovering on a shared link](0471-recovering-on-a-shared-link.md)
 - [0162 CPU of a device's step](0162-device-cpu.md)
 - [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md)
 - [0164 Restoring a long history](0164-long-histories.md)
-- [0210 int8 products on a device](0210-int8-front.md). *Superseded by [0654](bugs/0654-scalars-with-the-wrong-sign.md).*
+- [0210 int8 products on a device](0210-int8-front.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0211 Deferring a device's updates](0211-deferred-updates.md)
 - [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md)
 - [0383 The cost of a large emulated fleet](0383-cost-of-a-large-fleet.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
+- [1420 Deleting the int8 front and int8 uploads](1420-deleting-int8-uploads.md)
 
 ## Models, notes and exports
 
@@ -177,12 +180,12 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0021 Vocabulary trimming](0021-vocabulary-trimming.md)
 - [0022 The activation limit](0022-activation-limit.md)
 - [0083 Streaming the checkpoint in `export`](0083-streamed-export.md). *Partly superseded by [0290](0290-reading-one-version.md).*
-- [0120 Reading notes files without misreading them](0120-notes-formats.md)
+- [0120 Reading notes files without misreading them](0120-notes-formats.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
 - [0121 A million notes on a handheld](0121-large-notes-files.md)
 - [0122 Exports that score as evaluated, and repeatable outputs](0122-export-and-staging.md)
 - [0300 The start token, bundle format 2, and exports](0300-start-token-and-exports.md)
 - [0301 Qwen2.5, Qwen3 and Mistral from the one definition](0301-qwen-and-mistral.md)
-- [0302 Users' files: what to read, and what to refuse](0302-users-files.md)
+- [0302 Users' files: what to read, and what to refuse](0302-users-files.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
 - [0303 The automatic pin, and shared credentials](0303-automatic-pin-and-shared-credentials.md)
 
 ## Large models

@@ -2,6 +2,8 @@
 
 A PyTorch optimizer on square tiles of the hidden size takes the engine's float32 gradients, behind a frozen
 front. Run with the repository's root on PYTHONPATH. Prints the average's held-out score.
+
+Needs commit 4c1d67b.
 """
 
 import argparse

@@ -4,6 +4,8 @@
 
 The front first takes UPDATE_COUNT random updates, and the reference uses its exact weights. CORPUS and
 WEIGHTS_FILE, a trained back, are those of product_precision.py.
+
+Needs commit 4c1d67b.
 """
 
 import itertools

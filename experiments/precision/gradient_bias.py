@@ -3,6 +3,8 @@
     python -m experiments.precision.gradient_bias JOB CORPUS WEIGHTS_FILE|base VARIANT...
 
 The reference is the float32 engine. For the arguments, see product_precision.py.
+
+Needs commit 4c1d67b.
 """
 
 import dataclasses

@@ -85,10 +85,9 @@ def main() -> None:
                     break
                 if front.step_count in EVALUATED_STEP_COUNTS - {first_step_count}:
                     print_scores()
-                payload = runtime.compute_payload(front, step, seed, settings.pool.get_upload_encoding())
-                if not settings.pool.uses_int8_passes:
-                    activations = np.frombuffer(payload.plus + payload.minus, "<f2").astype(np.float32)
-                    max_activation = max(max_activation, float(np.abs(activations).max()))
+                payload = runtime.compute_payload(front, step, seed)
+                activations = np.frombuffer(payload.plus + payload.minus, "<f2").astype(np.float32)
+                max_activation = max(max_activation, float(np.abs(activations).max()))
                 [score] = engine.compute_steps([payload], lambda tile_index, gradient: None)
                 front.apply_step(
                     seed, score.scalar * (sign_rng.choice((-1, 1)) if arguments.random_signs else 1)

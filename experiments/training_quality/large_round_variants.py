@@ -2,6 +2,8 @@
 
 Without --variant, the command links each round into every subdirectory of --round-directory. A variant
 consumes the rounds of one such subdirectory. The optimizer counts a round's tokens --scale times.
+
+Needs commit 4c1d67b.
 """
 
 import argparse

@@ -81,6 +81,12 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1225 A flipped bit in the saved access rules drops a revocation (open)](1225-damaged-access-rules.md)
 - [1226 Deep mode passes P4 without recomputing a checkpoint (open)](1226-deep-mode-passes-unchecked-checkpoints.md)
 - [1331 Steps of another history were served](1331-steps-of-another-history-were-served.md)
+- [1360 A failover committed a command in an abandoned pool](1360-a-failover-committed-a-command-in-an-abandoned-pool.md)
+- [1361 A forgotten server answered reads](1361-a-forgotten-server-answered-reads.md)
+- [1407 A finished demo of 0.2.0 did not resume](1407-a-finished-demo-of-0-2-0-did-not-resume.md)
+- [1362 A flipped bit in the saved access rules dropped a revocation](1362-damaged-access-rules.md)
+- [1363 A job without a record hid its successors](1363-a-lost-record-hid-a-successor.md)
+- [1364 A copy of the job created a second pool](1364-a-copy-of-the-job-created-a-second-pool.md)
 
 ## Copies, disks and pins
 
@@ -190,6 +196,8 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1244 A pool that a stopped zone had paused fired no critical alert](1244-stopped-zone-raised-no-stall.md)
 - [1245 A brief `low_copy_count` after a disk replacement (no bug)](1245-brief-low-copy-count.md)
 - [1247 A server hangs if a thread starts exactly at its memory limit (open)](1247-thread-start-hangs-at-a-memory-limit.md)
+- [1405 A restarted server showed old site totals, and stopped servers as unreachable](1405-a-restarted-server-showed-old-site-totals.md)
+- [1406 A site's refusals fell after a kill while etcd was down](1406-refusals-fell-after-a-kill-without-etcd.md)
 
 ## Numerics, rehearsal and models
 
@@ -213,6 +221,8 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0943 Int8 passes train, although some scalars are far off (open)](0943-training-with-int8-passes.md)
 - [0944 Leads on pins and teachers that did not reproduce](0944-quality-leads-that-did-not-reproduce.md)
 - [1164 A returning server rehearsed for the rounds that it had missed](1164-a-returning-server-rehearsed-for-missed-rounds.md)
+- [1392 An export tokenized unlike its source, and did not name it](1392-an-export-tokenized-unlike-its-source.md)
+- [1408 Two limits of the audit ignored the momentum's norm](1408-two-limits-of-the-audit-ignored-the-momentums-norm.md)
 
 ## Admission and the front end
 
@@ -247,6 +257,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1200 Late ClientHellos blocked the front end](1200-late-client-hellos-blocked-the-front-end.md)
 - [1201 Slow rounds acked queued steps after their timeout (partly open)](1201-slow-rounds-acked-after-the-timeout.md)
 - [1202 A connection burst expels no server (not reproduced)](1202-a-connection-burst-expels-no-server.md)
+- [1409 A server that had seen over 100,000 devices was evicted](1409-many-devices-evicted-a-server.md)
 
 ## Devices, proxies and tools
 
@@ -355,3 +366,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1263 A device reported idle while a last line was unused](1263-a-device-was-idle-beside-an-unused-last-line.md)
 - [1264 A reset to before a replacement repeated every pass](1264-a-reset-to-before-a-replacement-repeated-passes.md)
 - [1265 An accented UTF-8 line in a UTF-16 file was trained garbled](1265-an-accented-utf-8-line-in-a-utf-16-file.md)
+- [1390 The notes reader guessed, and misread database exports](1390-the-notes-reader-guessed.md)
+- [1391 One site was enrolled in several spellings](1391-one-site-was-enrolled-in-several-spellings.md)
+- [1393 The balancer examples could not hold the fleet's connections](1393-balancers-closed-idle-devices.md)
+- [1394 Deep mode passed checkpoints that it had not recomputed](1394-deep-mode-passed-unchecked-checkpoints.md)
