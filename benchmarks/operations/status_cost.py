@@ -18,6 +18,7 @@ import numpy as np
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
+from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.replication.interface import MemberInfo, MemberState, MemberStatus
 from splittune.replication.state.ledger import Ledger
 from splittune.server.api.metrics import encode_metrics
@@ -84,6 +85,7 @@ def build_reporter(server: Server) -> ServerReporter:
         detail="",
         members=INFOS,
         registered_members=INFOS,
+        policy=DEFAULT_POOL_POLICY.current,
         has_full_history=True,
     )
     history = SimpleNamespace(read_steps=read_steps)
@@ -97,7 +99,7 @@ def build_reporter(server: Server) -> ServerReporter:
             history=history,
             history_repair=repair,
             is_serving=True,
-            stopped_zone_warning="",
+            describe_unmet_policy=lambda: "",
             get_status=lambda: status,
         ),
         scheduler=SimpleNamespace(queue=[], capacity=capacity, is_draining=False),

@@ -45,7 +45,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The latest version has too few copies ({{ $value }}), or a planned stop has left one zone."
+          summary: "The latest version has too few copies ({{ $value }})."
 
       - alert: SplittuneServerDown
         expr: max by (job, server) (splittune_server_serving) == 0

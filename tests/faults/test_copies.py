@@ -38,7 +38,11 @@ def test_large_pool_acks_with_two_copies_only_after_shrink(create_deployment, ca
     assert main([*command, "--server-count=1"]) == 1
     assert "2 running servers" in capsys.readouterr().err
     assert main([*command, "--server-count=2"]) == 0
-    assert json.loads(capsys.readouterr().out) == {"server_count": 2, "min_member_count": 2}
+    assert json.loads(capsys.readouterr().out) == {
+        "server_count": 2,
+        "min_member_count": 2,
+        "min_zone_count": 1,
+    }
     deployment.wait_for_members([3, 4])
     deployment.assert_promises_hold()
 

@@ -56,4 +56,6 @@ def test_steps_that_became_unreachable_after_the_last_survey_block_the_removal(
 ):
     holders = build_holders([["0", "1", "2"]], missing_step_count=current_count)
 
-    assert (not list_removal_blockers(build_status("aaa", known_count), holders, ["stopped"])) == is_removable
+    arguments = build_status("aaa", known_count), holders, ["stopped"]
+    assert (not list_removal_blockers(*arguments, accepts_missing_steps=True)) == is_removable
+    assert (not list_removal_blockers(*arguments)) == (is_removable and not known_count)

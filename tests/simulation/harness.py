@@ -6,8 +6,10 @@ import hashlib
 import random
 from collections import Counter, deque
 
+from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import NOTE_KEY_SIZE_BYTES, Ack, Rejection, RejectionCause, StepPayload
+from splittune.protocol.operator import ShrinkRequest
 from splittune.protocol.step_records import build_ack, get_parent_versions
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
@@ -174,7 +176,18 @@ class Process:
 
 
 class Simulation:
-    def __init__(self, seed, *, server_count=3, device_count=4, zone_count=1, **settings):
+    def __init__(
+        self,
+        seed,
+        *,
+        server_count=3,
+        device_count=4,
+        zone_count=1,
+        min_copies=None,
+        min_zones=None,
+        **settings,
+    ):
+        """min_copies and min_zones are the options of `create-pool`. Two servers imply min_copies=2."""
         self.rng = random.Random(seed)
         self.loop = VirtualTimeLoop()
         self.settings = MemberSettings(
@@ -184,11 +197,18 @@ class Simulation:
         self.zones = {name: f"zone{index % zone_count}" for index, name in enumerate(self.names)}
         self.disks = {name: DiskImage() for name in self.names}
         self.processes = {}
-        first_record = PoolRecord(pool_id="simulated-pool", job_id=JOB_ID, base_digest=b"")
+        self.policy = DEFAULT_POOL_POLICY.configure(
+            min_copies or (2 if server_count < 3 else None), min_zones
+        )
+        first_record = PoolRecord(
+            pool_id="simulated-pool", job_id=JOB_ID, base_digest=b"", policy=self.policy
+        )
         self.metadata_values = {POOL_KEY: encode_record(first_record)}
         self.metadata_write_count = 0
         self.errors = []
-        self.peak_member_count = 0
+        # What every commit needs, tracked apart from the record. A test that shrinks the pool lowers them.
+        self.min_copy_count = min(self.policy.current.min_copy_count, 1 if server_count == 1 else 3)
+        self.min_zone_count = self.policy.current.min_zone_count
         self.committed_version = 0  # The highest that the store has held.
         # Faults in force.
         self.cut_links = Counter()  # (sender, receiver or "metadata")
@@ -210,6 +230,7 @@ class Simulation:
         self.checkpoints = []  # (version, weights)
         self.acked_version = 0
         self._client_tasks = []
+        self._members = ()  # Of the last record.
 
     @property
     def record(self):
@@ -304,13 +325,31 @@ class Simulation:
     def check_record_change(self):
         """Check, at the moment of each compare-and-swap, that enough disks have synced the committed log."""
         record = self.record
+        if record.version > self.committed_version:
+            self.check_policy(record)
         self.committed_version = max(self.committed_version, record.version)
         self.fault_counts["swaps with a demotion"] += any(p.demotion for p in self.processes.values())
-        self.peak_member_count = max(self.peak_member_count, len(record.members))
-        if self.peak_member_count >= 5 and len(record.members) < 3:
-            self.errors.append(AssertionError(f"a large pool formed an epoch of {len(record.members)}"))
+        if record.members != self._members:
+            self._members, configured = record.members, self.policy.configured
+            zones = [member.zone for member in record.members]
+            self.min_copy_count = max(self.min_copy_count, min(configured.min_copy_count, len(zones)))
+            self.min_zone_count = max(self.min_zone_count, min(configured.min_zone_count, len(set(zones))))
         if record.holders and not record.lacks_copies:
             self.check_copies(record)
+
+    def check_policy(self, record):
+        """Check the holders of a new commit. `check_copies` then checks that their disks have synced it."""
+        for ranks in record.get_placement(SimulatedTrainer.tile_sizes).holder_sets:
+            zones = [record.holders[rank].zone for rank in ranks]
+            if len(zones) < self.min_copy_count or len(set(zones)) < self.min_zone_count:
+                self.errors.append(AssertionError(f"version={record.version} violates the policy: {zones=}"))
+
+    async def shrink_pool(self, name, server_count, zone_count=1):
+        """Run `shrink` on a server, after which commits need only server_count copies in zone_count zones."""
+        request = ShrinkRequest(server_count=server_count, epoch=self.record.epoch)
+        size = await self.processes[name].member.shrink_pool(request)
+        self.min_copy_count, self.min_zone_count = min(self.min_copy_count, server_count), zone_count
+        return size
 
     def check_copies(self, record):
         """Check that each tile's snapshot, and each later update, is durable on 3 disks in 2 zones."""

@@ -26,7 +26,7 @@ def roll_back(simulation, snapshots, names):
     simulation.damaged_names.update(simulation.disks)
     simulation.metadata_values.clear()
     simulation.metadata_values.update(snapshots.metadata_values)
-    simulation.peak_member_count = simulation.record.get_peak_member_count()
+    simulation.min_zone_count = simulation.record.get_policy().current.min_zone_count
 
 
 def start_servers(simulation, names):

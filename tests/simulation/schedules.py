@@ -7,9 +7,10 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
-from itertools import permutations, product
+from itertools import combinations, permutations, product
 from unittest import mock
 
+from splittune.protocol.durability import is_durable
 from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
@@ -255,6 +256,12 @@ def hang_disk(simulation, name):
 LASTING_FAULTS = [fail_bulk_links, fail_bulk_links, lose_large_swaps, hang_disk]
 
 
+def can_lose_any_server(simulation):
+    zones = [simulation.zones[name] for name in simulation.names]
+    policy = simulation.policy.grow_to(zones).current
+    return all(is_durable(others, policy) for others in combinations(zones, len(zones) - 1))
+
+
 async def check_progress_during_fault(simulation):
     """Check that acks resume within 30 s of a fault, and then continue while it lasts."""
     await simulation.wait_for_full_pool()
@@ -276,6 +283,8 @@ def run_schedule(seed):
         server_count=(3, 4, 3, 5, 2, 3, 6, 4, 1, 7 + (seed % 30 == 29))[seed % 10],  # 8 can evict a slow one.
         device_count=16 if seed % 13 > 9 else 4,  # A member needs several steps to drop any.
         zone_count=1 + seed % 3,
+        min_copies=2 if seed % 23 < 10 else None,
+        min_zones=1 if seed % 29 < 12 else None,
         min_round_seconds=0.2 if seed % 11 < 5 else 0.02,  # With the shorter period, most rounds overlap.
         target_round_seconds=0.7 if seed % 13 < 6 else 0.05,  # With the latter, small delays count as slow.
         min_round_count=1 if seed % 7 else 2 * 10**8,  # Some schedules limit a round to five tokens.
@@ -323,7 +332,7 @@ def run_schedule(seed):
                 p.is_alive and not p.member._lifecycle.state.is_leaving for p in simulation.processes.values()
             )
         )
-        if seed // 400 % 2 and len(simulation.names) >= 3 and rng.random() < 0.5:
+        if seed // 400 % 2 and can_lose_any_server(simulation) and rng.random() < 0.5:
             await check_progress_during_fault(simulation)
         await simulation.check_promises()
 

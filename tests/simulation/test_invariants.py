@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from splittune.protocol.control import SetPaused, SetRevoked
+from splittune.protocol.durability import DurabilityPolicy, is_durable
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats import placement
 from splittune.replication.formats.log_coverage import LogCoverage
@@ -104,11 +105,38 @@ def vote_before_snapshot_is_durable(monkeypatch):
 
 
 def commit_with_two_copies(monkeypatch):
-    monkeypatch.setattr(placement, "COPY_COUNT", 2)
+    monkeypatch.setattr(
+        placement,
+        "is_durable",
+        lambda zones, policy: is_durable(zones, policy.lower_to(DurabilityPolicy(2, 2))),
+    )
 
 
 def commit_within_one_zone(monkeypatch):
-    monkeypatch.setattr(placement, "can_lose_any_zone", lambda *_: True)
+    monkeypatch.setattr(
+        placement,
+        "is_durable",
+        lambda zones, policy: is_durable(zones, policy.lower_to(DurabilityPolicy(3, 1))),
+    )
+
+
+def form_epoch_with_two_members(monkeypatch):
+    monkeypatch.setattr(
+        PoolRecord,
+        "get_required_policy",
+        lambda record, settings: DurabilityPolicy(
+            settings.min_member_count, record.get_policy().current.min_zone_count
+        ),
+    )
+
+
+def form_epoch_in_one_zone(monkeypatch):
+    wrap_method(
+        monkeypatch,
+        PoolRecord,
+        "get_required_policy",
+        lambda original, *arguments: original(*arguments).lower_to(DurabilityPolicy(3, 1)),
+    )
 
 
 def move_watermark_without_a_quorum(monkeypatch):
@@ -189,6 +217,8 @@ def read_without_the_metadata_store(monkeypatch):
         vote_before_snapshot_is_durable,
         commit_with_two_copies,
         commit_within_one_zone,
+        form_epoch_with_two_members,
+        form_epoch_in_one_zone,
         move_watermark_without_a_quorum,
         ignore_versions_of_snapshot_parts,
         keep_staged_weights_after_abort,

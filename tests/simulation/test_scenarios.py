@@ -172,7 +172,7 @@ def test_member_with_corrupted_weights_copies_the_state_again():
 
 @pytest.mark.parametrize(("attribute", "value"), [("latency_seconds", 60.0), ("is_full", True)])
 def test_member_with_a_slow_or_full_disk_is_evicted_and_returns(attribute, value):
-    simulation = Simulation(8)
+    simulation = Simulation(8, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def degrade_disk():
@@ -185,7 +185,7 @@ def test_member_with_a_slow_or_full_disk_is_evicted_and_returns(attribute, value
 
 
 def test_member_cut_off_from_the_metadata_store_is_evicted():
-    simulation = Simulation(9)
+    simulation = Simulation(9, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def cut_link():
@@ -221,7 +221,7 @@ def test_minority_continues_once_the_majority_has_expired():
 
 
 def test_last_member_refuses_steps():
-    simulation = Simulation(12)
+    simulation = Simulation(12, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def kill_two_members():

@@ -46,3 +46,18 @@ def build_metadata_settings(arguments: argparse.Namespace, job_id: str) -> "Etcd
         key_path=arguments.etcd_key_file,
         compaction_interval_seconds=interval_seconds,
     )
+
+
+def add_policy_arguments(parser: argparse.ArgumentParser, *, copies_default: str, zones_default: str) -> None:
+    parser.add_argument(
+        "--min-copies",
+        type=int,
+        choices=(2, 3),
+        help=f"the pool refuses steps while it has fewer servers (default: {copies_default})",
+    )
+    parser.add_argument(
+        "--min-zones",
+        type=int,
+        choices=(1, 2),
+        help=f"the pool refuses steps while its servers are in fewer zones (default: {zones_default})",
+    )

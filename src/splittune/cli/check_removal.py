@@ -9,6 +9,11 @@ from splittune.protocol.status import JobState
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("member_ids", nargs="+", metavar="MEMBER_ID", help="a server to remove")
+    parser.add_argument(
+        "--accept-missing-steps",
+        action="store_true",
+        help="permit the removal although the step history has a gap that their disks might fill",
+    )
     add_operator_arguments(parser)
 
 
@@ -20,7 +25,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         if status.state is not JobState.UNAVAILABLE:
             client.select_lineage()
             status, holders = client.get_status(), client.get_history_holders()
-    blockers = list_removal_blockers(status, holders, arguments.member_ids)
+    blockers = list_removal_blockers(
+        status, holders, arguments.member_ids, accepts_missing_steps=arguments.accept_missing_steps
+    )
     names = ", ".join(arguments.member_ids)
     running_ids = [server.member_id for server in status.servers if server.figures]
     text = (

@@ -5,7 +5,12 @@ import asyncio
 from pathlib import Path
 
 from splittune.cli._operator import print_result
-from splittune.cli._server_arguments import add_metadata_arguments, build_metadata_settings
+from splittune.cli._server_arguments import (
+    add_metadata_arguments,
+    add_policy_arguments,
+    build_metadata_settings,
+)
+from splittune.protocol.durability import DEFAULT_POOL_POLICY
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,6 +20,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--job-directory", type=Path, required=True, help="output of `splittune prepare`")
     parser.add_argument("--json", action="store_true", help="print the pool's id and options as JSON")
+    add_policy_arguments(parser, copies_default="3", zones_default="2 once the pool has had two")
     add_metadata_arguments(parser)
 
 
@@ -23,6 +29,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.operations.pool_creation import create_pool
 
     job = JobDirectory(arguments.job_directory)
-    marker = asyncio.run(create_pool(job, build_metadata_settings(arguments, job.load_settings().job_id)))
+    settings = build_metadata_settings(arguments, job.load_settings().job_id)
+    policy = DEFAULT_POOL_POLICY.configure(arguments.min_copies, arguments.min_zones)
+    marker = asyncio.run(create_pool(job, settings, policy))
     print_result(arguments, marker, f"Created pool_id={marker.pool_id}. Start its servers.")
     return 0

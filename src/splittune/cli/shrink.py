@@ -1,9 +1,10 @@
-"""Declare a permanently smaller pool. Below 5 servers, the pool may then ack with 2 copies again."""
+"""Declare a smaller pool. Until it grows again, it needs no more copies or zones than it can have."""
 
 import argparse
 
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.cli._values import parse_count
+from splittune.protocol.durability import DurabilityPolicy
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -16,9 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client:
         size = client.shrink_pool(arguments.server_count)
-    text = (
-        f"The pool counts as one of {size.server_count} servers, "
-        f"and acks while at least {size.min_member_count} are members."
-    )
+    policy = DurabilityPolicy(size.min_member_count, size.min_zone_count)
+    text = f"The pool counts as one of {size.server_count} servers, and acks only with {policy.describe()}."
     print_result(arguments, size, text)
     return 0

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
@@ -33,6 +33,7 @@ from splittune.protocol.operator import (
     DeviceStatus,
     HistoryHolders,
     LineageQuery,
+    PolicyRequest,
     PoolSize,
     PoolVersion,
     Position,
@@ -265,13 +266,25 @@ class OperatorClient:
 
     def shrink_pool(self, server_count: int) -> PoolSize:
         """Make the pool count as one that never had more than server_count members."""
+        request = ShrinkRequest(server_count=server_count, epoch=self._get_epoch())
+        return self._request_json("POST", "/shrink", PoolSize, msgspec.json.encode(request))
+
+    def set_policy(
+        self, min_copy_count: Literal[2, 3] | None, min_zone_count: Literal[1, 2] | None
+    ) -> PoolSize:
+        """Change the durability policy. None leaves a count unchanged."""
+        request = PolicyRequest(
+            min_copy_count=min_copy_count, min_zone_count=min_zone_count, epoch=self._get_epoch()
+        )
+        return self._request_json("POST", "/durability", PoolSize, msgspec.json.encode(request))
+
+    def _get_epoch(self) -> int:
         self.select_lineage()
         if (epoch := self.get_status().epoch) is None:
             raise OperatorUnavailableError(
                 "the server has not read the pool's record from the metadata store"
             )
-        request = ShrinkRequest(server_count=server_count, epoch=epoch)
-        return self._request_json("POST", "/shrink", PoolSize, msgspec.json.encode(request))
+        return epoch
 
     def _request_json(
         self, method: str, path: str, reply_type: type[_Reply], body: bytes | None = None

@@ -20,6 +20,7 @@ from splittune.common.durability import lock_directory
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import PoolMarker, SecretsDirectory
 from splittune.job.settings import JobDirectory
+from splittune.protocol.durability import DEFAULT_POOL_POLICY, PoolPolicy
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings, build_default_prefix
 from splittune.replication.adapters.metadata.previous_pools import open_previous_pools
 from splittune.replication.adapters.metadata.stores import open_metadata_store
@@ -51,7 +52,9 @@ class PoolExistsError(InvalidInputError):
         )
 
 
-async def create_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolMarker:
+async def create_pool(
+    job: JobDirectory, settings: EtcdSettings | Path, policy: PoolPolicy = DEFAULT_POOL_POLICY
+) -> PoolMarker:
     """Store the record of the job's first pool. Raises PoolExistsError if the job has had one."""
     job_id = job.load_settings().job_id
     job_secrets = SecretsDirectory(job.secrets_directory)
@@ -61,14 +64,16 @@ async def create_pool(job: JobDirectory, settings: EtcdSettings | Path) -> PoolM
         job_secrets.initialize_signing_key()
         job_secrets.verify_files()
         tempfile.TemporaryFile(dir=job_secrets.path).close()  # Fail now if the marker cannot be written.
-        marker = await store_first_record(job_id, settings)
+        marker = await store_first_record(job_id, settings, policy)
         await _write_markers(job, settings, marker)
         return marker
 
 
-async def store_first_record(job_id: str, settings: EtcdSettings | Path) -> PoolMarker:
+async def store_first_record(
+    job_id: str, settings: EtcdSettings | Path, policy: PoolPolicy = DEFAULT_POOL_POLICY
+) -> PoolMarker:
     """Create a pool without reading or writing markers. Its first server adds the base digest."""
-    record = PoolRecord(pool_id=secrets.token_hex(8), job_id=job_id, base_digest=b"")
+    record = PoolRecord(pool_id=secrets.token_hex(8), job_id=job_id, base_digest=b"", policy=policy)
     async with open_metadata_store(_extend_timeout(settings)) as metadata:
         if not await _create_key(metadata, POOL_KEY, encode_record(record)):
             raise InvalidInputError(f"{_describe_store(settings)} already holds a pool")

@@ -2,15 +2,18 @@
 
 from collections.abc import Collection
 
+from splittune.protocol.durability import DurabilityPolicy, get_attainable_policy, is_durable
 from splittune.protocol.operator import HistoryHolders
 from splittune.protocol.status import JobState, PoolStatus, WarningKind
-from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
-from splittune.replication.membership.copies import describe_zone_remedy
 
 
 def list_removal_blockers(
-    status: PoolStatus, history_holders: HistoryHolders | None, member_ids: Collection[str]
+    status: PoolStatus,
+    history_holders: HistoryHolders | None,
+    member_ids: Collection[str],
+    *,
+    accepts_missing_steps: bool = False,
 ) -> list[str]:
     """Return the reasons to keep the data directories of member_ids; none if they may be deleted."""
     if status.state is JobState.UNAVAILABLE or status.copy_count is None or history_holders is None:
@@ -20,24 +23,22 @@ def list_removal_blockers(
     running_ids = {s.member_id for s in status.servers if s.figures} | {*history_holders.answering_member_ids}
     blockers = [f"{member_id} is still running" for member_id in sorted(running_ids & {*member_ids})]
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
-    expected_count = max(1, min(COPY_COUNT, len(others)))
+    policy = get_attainable_policy(server.zone for server in others).raise_to(DurabilityPolicy(1, 1))
     members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
     missing_counts = [f.missing_step_count for _, f in members if f.missing_step_count is not None]
-    holder_zones = {}
-    if groups := [[s.zone for s in others if s.member_id in group] for group in history_holders.groups]:
-        holder_zones["step history"] = min(
-            groups, key=lambda zones: (min(len(zones), expected_count), len(set(zones)))
-        )
+    groups = ([s.zone for s in others if s.member_id in group] for group in history_holders.groups)
+    holder_zones = [("step history", zones) for zones in groups]
     if status.pinned_checkpoint:
-        holder_zones["pinned checkpoint"] = [zone for zone, f in members if f.has_pinned_checkpoint]
+        holder_zones.append(("pinned checkpoint", [zone for zone, f in members if f.has_pinned_checkpoint]))
     # The status also counts the servers that have been silent for less than the peer timeout.
     copy_count = min(status.copy_count, history_holders.copy_count)
-    if copy_count < expected_count:
-        blockers.append(f"the last round has {copy_count=}; expected {expected_count}")
-    for name, zones in holder_zones.items():
-        if len(zones) < expected_count:
-            blockers.append(f"the {name} has copy_count={len(zones)}; expected {expected_count}")
-        elif not can_lose_any_zone(zones, (server.zone for server in others)):
+    if copy_count < policy.min_copy_count:
+        blockers.append(f"the last round has {copy_count=}; expected {policy.min_copy_count}")
+    holder_zones.sort(key=lambda item: -len(item[1]))  # So the dict keeps the fewest copies of each.
+    for name, zones in {name: zones for name, zones in holder_zones if not is_durable(zones, policy)}.items():
+        if len(zones) < policy.min_copy_count:
+            blockers.append(f"the {name} has copy_count={len(zones)}; expected {policy.min_copy_count}")
+        else:
             blockers.append(f"the {name} is only in zone={zones[0]!r}")
     if not missing_counts:
         blockers.append("no server has checked the whole step history yet")
@@ -52,14 +53,25 @@ def list_removal_blockers(
             for member_id in member_ids
             if member_id not in status.gap_confirming_member_ids
         ]
+        # A server that started on an empty directory, as with an unmounted volume, confirms the gap too.
+        if not accepts_missing_steps:
+            blockers.append(
+                f"the pool's history lacks {missing_count} steps, which any stopped disk may hold; pass "
+                "--accept-missing-steps to give them up"
+            )
     return blockers
 
 
 def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> list[str]:
     """Return a warning if the stop of member_ids will suspend training, or else those about copies."""
-    servers = [server for server in status.servers if server.figures]
-    zones = [server.zone for server in servers if server.member_id not in member_ids]
-    if zones and not can_lose_any_zone(zones, (server.zone for server in servers)):
-        return [f"their stop leaves only zone={zones[0]!r}, so {describe_zone_remedy(len(zones))}"]
-    kinds = WarningKind.LOW_COPY_COUNT, WarningKind.MISSING_HISTORY
+    running_zones = {server.member_id: server.zone for server in status.servers if server.figures}
+    zones = [zone for member_id, zone in running_zones.items() if member_id not in member_ids]
+    policy = DurabilityPolicy(status.min_copy_count or 0, status.min_zone_count or 0)
+    if 0 < len(zones) < len(running_zones) and not is_durable(zones, policy):
+        return [
+            f"the pool acks only with {policy.describe()}, and their stop leaves "
+            f"{get_attainable_policy(zones).describe()}; it then refuses steps until servers join, or "
+            f"`splittune shrink --server-count {len(zones)}` accepts that"
+        ]
+    kinds = WarningKind.POLICY_UNMET, WarningKind.LOW_COPY_COUNT, WarningKind.MISSING_HISTORY
     return [warning.message for warning in status.warnings if warning.kind in kinds]

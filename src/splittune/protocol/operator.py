@@ -18,6 +18,7 @@
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
+| `POST /durability` with a `PolicyRequest`   | Likewise                                             |
 
 A command and a pin carry after_version, which the client reads from `GET /version` before its first attempt.
 They get the rejection `conflict` if another command has since set the same value differently.
@@ -37,7 +38,7 @@ A monitor's token allows only `GET /metrics`, `GET /status` and `GET /device`, t
 With `Prefer: processing`, a serving member sends `102 Processing` every second until its response starts.
 """
 
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -97,9 +98,16 @@ class ShrinkRequest(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int  # From `PoolStatus`. A delayed duplicate is rejected in any later epoch.
 
 
+class PolicyRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    min_copy_count: Literal[2, 3] | None = None  # None leaves a count unchanged.
+    min_zone_count: Literal[1, 2] | None = None
+    epoch: int  # See `ShrinkRequest`.
+
+
 class PoolSize(msgspec.Struct, frozen=True, kw_only=True):
     server_count: int  # The most members that the pool has had since it was created or shrunk.
     min_member_count: int  # With fewer members, the pool refuses steps.
+    min_zone_count: int  # Likewise, with members in fewer zones.
 
 
 class DeviceList(msgspec.Struct, frozen=True):

@@ -169,6 +169,7 @@ class WarningKind(StrEnum):
     NOISY_SCALARS = "noisy_scalars"
     ROUND_SIZE_LIMITED = "round_size_limited"
     SERVER_DOWN = "server_down"
+    POLICY_UNMET = "policy_unmet"
     LOW_COPY_COUNT = "low_copy_count"
     LOW_HISTORY_COPY_COUNT = "low_history_copy_count"
     MISSING_HISTORY = "missing_history"
@@ -207,6 +208,9 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
     max_staleness_versions: int
     copy_count: int | None
+    # The durability policy: the pool refuses steps while it has fewer members, or members in fewer zones.
+    min_copy_count: int | None = None
+    min_zone_count: int | None = None
     # If steps are missing from the history: the servers, also stopped ones, that are known to lack them.
     gap_confirming_member_ids: list[str] = []
     serving_server_count: int

@@ -11,6 +11,7 @@ import msgspec
 from splittune.common.errors import SplittuneError
 from splittune.job.training_settings import Schedule
 from splittune.protocol.access import AccessRules
+from splittune.protocol.durability import DurabilityPolicy
 from splittune.protocol.messages import Ack, RefusalCause, Rejection, StepPayload
 from splittune.protocol.step_records import StepRecords
 
@@ -44,7 +45,7 @@ class MemberSettings:
     max_stale_fraction: float = 0.0  # See `PoolSettings`.
     schedule: Schedule = Schedule.OPEN_ENDED
     access_rules: AccessRules | None = None  # Initial value, inherited from the previous job.
-    min_member_count: int = 2  # 1 only with --single-server. `PoolRecord` raises it for a large pool.
+    min_member_count: int = 2  # 1 only with --single-server. See `PoolRecord.get_required_policy`.
     snapshot_interval_versions: int = 128
     peer_timeout_seconds: float = 0.8  # Silence after which a peer counts as failed.
     lag_timeout_seconds: float = 4.0  # Duration after which one disk or model operation counts as lagging.
@@ -142,5 +143,6 @@ class MemberStatus(msgspec.Struct, frozen=True, kw_only=True):
     coordinator_rank: int = 0  # The first member that is not demoted.
     registered_members: list[MemberInfo]  # Every server known to the metadata store, live or not.
     copy_count: int  # Reachable disks that hold the last committed round, for the tile with the fewest.
+    policy: DurabilityPolicy  # What the members of an epoch must meet.
     has_full_history: bool
     aborted_round_count: int

@@ -13,9 +13,9 @@ from splittune.common.concurrency import ChangeSignal, cancel_tasks, get_time, r
 from splittune.engine.interface import Trainer
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.protocol.control import Command, RecordRollback
-from splittune.protocol.durability import DurabilityPolicy, get_attainable_policy
+from splittune.protocol.durability import DurabilityPolicy, get_attainable_policy, is_durable
 from splittune.protocol.messages import Ack, Rejection
-from splittune.protocol.operator import PoolSize, ShrinkRequest
+from splittune.protocol.operator import PolicyRequest, PoolSize, ShrinkRequest
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
@@ -39,16 +39,10 @@ from splittune.replication.interface import (
 from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
 from splittune.replication.lineage.read_quorum import wait_for_read_quorum
 from splittune.replication.lineage.report_checks import wait_until_reports_checked
-from splittune.replication.membership.copies import (
-    count_copies,
-    describe_stopped_zone,
-    is_last_of_zone,
-    must_record_own_stop,
-    record_own_stop,
-    shrink_pool,
-)
+from splittune.replication.membership.copies import count_copies
 from splittune.replication.membership.history_handover import hand_over_history, wait_until_history_checked
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
+from splittune.replication.membership.policy import set_policy, shrink_pool
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
 from splittune.replication.ports import (
     Disk,
@@ -137,9 +131,7 @@ class Member:
         self._metadata = metadata
         self._shared_settings = b""
         self._is_start_recorded = False
-        self._rescue = VersionRescue(
-            self._context, self._count_copies, partial(is_last_of_zone, self._context)
-        )
+        self._rescue = VersionRescue(self._context, self._count_copies)
         self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
         self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, rng)
@@ -157,11 +149,6 @@ class Member:
         return self._context.disk.holds_copies
 
     @property
-    def stopped_zone_warning(self) -> str:
-        """See `copies.describe_stopped_zone`."""
-        return describe_stopped_zone(self._context)
-
-    @property
     def history_id(self) -> str:
         """See `PoolRecord.history_id`. Empty until this member has read the record."""
         return self._context.view.record.history_id
@@ -175,6 +162,10 @@ class Member:
     def get_durability_policy(self) -> DurabilityPolicy:
         """Return what new data must meet to count as durable. The epoch's members can meet it."""
         return get_attainable_policy(member.zone for member in self._context.view.record.members)
+
+    def describe_unmet_policy(self) -> str:
+        """Return why the pool has too few servers or zones to ack, or an empty string."""
+        return self._supervisor.describe_unmet_policy()
 
     def get_rollback_evidence(self) -> str:
         """Return the evidence of an unconfirmed rollback, even before the members have committed it."""
@@ -200,13 +191,6 @@ class Member:
         try:
             await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
             await self._secure_version()
-            if must_record_own_stop(self._context):
-                timeout_seconds = _LEAVE_TIMEOUT_FACTOR * self._context.settings.lag_timeout_seconds
-                # The heartbeats keep returning servers from starting an epoch without this zone.
-                await run_until_first(
-                    record_own_stop(self._context, timeout_seconds),
-                    self._supervisor.send_heartbeats_forever(),
-                )
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
@@ -261,6 +245,7 @@ class Member:
             coordinator_rank=runner.coordinator_rank if runner.logged_epoch == record.epoch else 0,
             registered_members=context.view.get_registered_members(),
             copy_count=self._count_copies(context.peers.get_heartbeats()),
+            policy=record.get_required_policy(context.settings),
             has_full_history=self._lifecycle.state.is_caught_up and self.history_repair.gaps == (),
             aborted_round_count=runner.aborted_round_count,
         )
@@ -350,13 +335,14 @@ class Member:
             yield state
 
     async def shrink_pool(self, request: ShrinkRequest) -> PoolSize:
-        """See `copies.shrink_pool`."""
+        """See `policy.shrink_pool`."""
         return await shrink_pool(self._context, request)
+
+    async def set_policy(self, request: PolicyRequest) -> PoolSize:
+        return await set_policy(self._context, request)
 
     async def execute_command(self, command: Command) -> int:
         """Commit command and return the version that contains it."""
-        if warning := self.stopped_zone_warning:
-            raise PoolUnavailableError(warning)
         version = await self._runner.execute_command(command) if self.is_serving else None
         if version is None:
             raise PoolUnavailableError(self._supervisor.unavailable_reason)
@@ -572,9 +558,7 @@ class Member:
         if self.ledger.version:  # `VersionRescue` needs the version that was committed without this member.
             await context.signal.wait_until(
                 lambda: context.replica.version == context.view.record.version,
-                timeout_seconds
-                if self.stopped_zone_warning and not self._is_holder()
-                else context.settings.peer_timeout_seconds,
+                context.settings.peer_timeout_seconds,
             )
         await self._rescue.wait_for_durable_copy(pool_stop_time)
 
@@ -583,9 +567,13 @@ class Member:
         context, deadline = self._context, get_time() + timeout_seconds
         while get_time() < deadline and (context.info in context.view.record.members or self._is_holder()):
             record, heartbeats = context.view.record, context.peers.get_heartbeats().values()
-            successor_count = sum(peer.is_eligible and not peer.is_leaving for peer in heartbeats)
+            successor_zones = [
+                peer.info.zone for peer in heartbeats if peer.is_eligible and not peer.is_leaving
+            ]
             running_infos = {context.info, *(peer.info for peer in heartbeats if peer.is_eligible)}
             has_live_round = not self._runner.is_between_rounds and running_infos.issuperset(record.members)
-            if successor_count < record.get_min_member_count(context.settings) and not has_live_round:
+            if not (
+                has_live_round or is_durable(successor_zones, record.get_required_policy(context.settings))
+            ):
                 return
             await self._wait_for_record_change(record, RETRY_INTERVAL_SECONDS / 4)

@@ -7,8 +7,8 @@ import asyncio
 import logging
 import time
 
+from splittune.protocol.durability import get_attainable_policy, is_durable
 from splittune.protocol.status import ServerMetrics
-from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.interface import MemberState
 from splittune.replication.membership.history_handover import SPARE_COPY_TIMEOUT_SECONDS
 from splittune.server.services import Services
@@ -41,9 +41,7 @@ async def wait_for_history_copies(services: Services) -> None:
         }
         zones = {server.member_id: server.zone for server in servers if server.member_id in has_copy_by_id}
         holder_zones = [zone for member_id, zone in zones.items() if has_copy_by_id[member_id]]
-        if len(holder_zones) >= min(COPY_COUNT, len(zones)) and can_lose_any_zone(
-            holder_zones, zones.values()
-        ):
+        if is_durable(holder_zones, get_attainable_policy(zones.values())):
             if has_copy_by_id:
                 return
             break

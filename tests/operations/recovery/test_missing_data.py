@@ -3,8 +3,6 @@
 import asyncio
 import os
 
-import pytest
-
 from splittune.cli.main import main
 from splittune.common.durability import hash_file
 from splittune.operations.client import OperatorClient
@@ -104,14 +102,16 @@ def test_permanent_gap_blocks_only_the_removal_of_servers_that_may_hold_it(creat
         deployment.start_servers()
         deployment.wait_until(lambda: "server-3" in client.get_status().gap_confirming_member_ids, "the gap")
         assert deployment.pool.stop_server(3) == 0
-        deployment.wait_until(lambda: check_removal(deployment, 0, "server-3") == 0, "the removal check")
+        deployment.wait_until(
+            lambda: check_removal(deployment, 0, "server-3", "--accept-missing-steps") == 0,
+            "the removal check",
+        )
         assert "records of 2 steps" in capsys.readouterr().err
         assert "missing_history" in list_warning_kinds(client)
 
 
-@pytest.mark.xfail(reason="an unmounted disk equals a replaced one (journal/1015)", strict=True)
 def test_start_on_an_empty_directory_does_not_permit_the_removal_of_the_last_copy(
-    create_deployment, tmp_path
+    create_deployment, tmp_path, capsys
 ):
     deployment = create_deployment(server_count=3, device_count=1)
     deployment.start_training()
@@ -126,8 +126,11 @@ def test_start_on_an_empty_directory_does_not_permit_the_removal_of_the_last_cop
     deployment.kill_servers([2])
     deployment.wait_for_members(range(2))
 
-    with pytest.raises(AssertionError, match="timeout"):
-        deployment.wait_until(lambda: check_removal(deployment, 0, "server-2") == 0, "an approval")
+    option = "--accept-missing-steps"
+    deployment.wait_until(lambda: check_removal(deployment, 0, "server-2", option) == 0, "an approval")
+    capsys.readouterr()
+    assert check_removal(deployment, 0, "server-2") == 1
+    assert f"lacks 2 steps, which any stopped disk may hold; pass {option}" in capsys.readouterr().out
 
 
 def test_heldout_curve_survives_a_restore_and_the_loss_of_its_key(create_deployment, tmp_path):

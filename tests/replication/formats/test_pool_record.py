@@ -1,9 +1,12 @@
+import hashlib
 import re
 from pathlib import Path
 
 import msgspec
+import pytest
 
 import splittune
+from splittune.protocol.durability import DEFAULT_POOL_POLICY, DurabilityPolicy, PoolPolicy
 from splittune.replication.formats.pool_record import Holder, Manifest, decode_record, encode_record
 from tests.replication.rounds.test_plan import SETTINGS
 
@@ -34,16 +37,43 @@ def test_released_record_and_manifest_keep_their_encodings():
     assert MANIFEST.compute_hash() == record.manifest_hash
 
 
-def test_released_pool_of_five_needs_three_members():
-    assert decode_record(RELEASED_RECORD).raise_epoch(()).get_min_member_count(SETTINGS) == 3
+@pytest.mark.parametrize(
+    ("zones", "fields", "current", "configured"),
+    [
+        ("aaaaa", {}, (3, 1), (3, 2)),
+        ("aaa", {}, (2, 1), (2, 2)),
+        ("aab", {}, (2, 2), (2, 2)),
+        ("aaa", {"peak_member_count": 24}, (3, 1), (3, 2)),
+        ("aaa", {"peak_member_count": 6, "stopped_zone_member_ids": ("s3",)}, (3, 2), (3, 2)),
+        ("a", {}, (1, 1), (3, 2)),
+    ],
+)
+def test_released_pool_keeps_what_it_has(zones, fields, current, configured):
+    holders = tuple(Holder(f"s{index}", zone) for index, zone in enumerate(zones))
+    record = msgspec.structs.replace(decode_record(RELEASED_RECORD), holders=holders, **fields)
+
+    stored = decode_record(encode_record(record.raise_epoch(())))
+
+    assert stored.policy == PoolPolicy(DurabilityPolicy(*current), DurabilityPolicy(*configured))
+    assert not stored.stopped_zone_member_ids
 
 
-def test_record_rebuilt_from_a_manifest_has_its_peak_member_count():
-    manifest = msgspec.structs.replace(MANIFEST, holders=MANIFEST.holders[:3], peak_member_count=5)
+def test_record_and_manifest_of_a_stopped_zone_keep_their_encodings():
+    """Release 0.3.1 computed these values."""
+    manifest = msgspec.structs.replace(MANIFEST, peak_member_count=6, stopped_zone_member_ids=("s5",))
+    record = msgspec.structs.replace(decode_record(RELEASED_RECORD).commit_round(manifest), format_version=4)
 
-    record = decode_record(RELEASED_RECORD).shrink_pool(2).commit_round(manifest)
+    assert manifest.compute_hash().hex()[:16] == "fb4261f52da747b6"
+    assert hashlib.sha256(encode_record(record)).hexdigest()[:16] == "49f4f64f99c22fc7"
 
-    assert record.get_min_member_count(SETTINGS) == 3
+
+def test_record_rebuilt_from_a_manifest_has_its_policy():
+    policy = DEFAULT_POOL_POLICY.configure(2, 2)
+    manifest = msgspec.msgpack.encode(msgspec.structs.replace(MANIFEST, policy=policy))
+
+    record = decode_record(RELEASED_RECORD).commit_round(msgspec.msgpack.decode(manifest, type=Manifest))
+
+    assert record.get_required_policy(SETTINGS) == DurabilityPolicy(2, 2)
 
 
 def test_no_stored_type_has_a_boolean_literal():

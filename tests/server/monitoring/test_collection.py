@@ -14,7 +14,7 @@ from benchmarks.operations import status_cost
 from splittune.cli._status_text import format_pool_status
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
-from splittune.protocol.control import PinnedCheckpoint, SetPaused, SetPinnedCheckpoint
+from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
 from splittune.protocol.messages import Refusal, RefusalCause
 from splittune.replication.interface import MemberState
 from splittune.replication.ports import MetadataUnavailableError
@@ -144,18 +144,6 @@ def test_partitioned_server_fires_the_stall_alert_only_if_the_others_commit_noth
 
     first_seconds = 0 if is_pool_committing else 180
     check_alert(tmp_path, "SplittuneStalled", series, first_seconds, is_firing=not is_pool_committing)
-
-
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_stopped_zone_raises_a_stall_unless_an_operator_has_paused_the_job(run_with_server, is_paused):
-    @run_with_server
-    async def request_steps(server):
-        server.member.stopped_zone_warning = "the planned stop of server-3 has left only zone='a'"
-        server.member.ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [SetPaused(is_paused)])))
-        for _ in range(10):
-            server.reporter.statistics.record_step_request()
-            await asyncio.sleep(4)
-        assert ("stall" in await server.list_warning_kinds()) == (not is_paused)
 
 
 def check_alert(directory, name, series, first_seconds, *, is_firing):

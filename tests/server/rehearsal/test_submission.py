@@ -97,7 +97,6 @@ def test_neither_an_eviction_nor_a_defect_of_rehearsal_stops_the_server(tmp_path
     status = SimpleNamespace(member_id="evicted", members=[SimpleNamespace(member_id="other")])
     member = SimpleNamespace(
         is_serving=True,
-        stopped_zone_warning="",
         ledger=Ledger("job", 100),
         get_status=lambda: None if has_defect else status,
     )
@@ -170,9 +169,7 @@ class FakeServer:
         for update in self.updates:
             ledger.apply_update(update)
         status = SimpleNamespace(member_id="0", members=[SimpleNamespace(member_id=name) for name in "01"])
-        member = SimpleNamespace(
-            is_serving=True, stopped_zone_warning="", ledger=ledger, get_status=lambda: status
-        )
+        member = SimpleNamespace(is_serving=True, ledger=ledger, get_status=lambda: status)
         day, night = (
             [ScoredStep(f"{site}-{index}", site, loss) for index in range(20)]
             for site, loss in (("day", day_loss), ("night", 3.0))

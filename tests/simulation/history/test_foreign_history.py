@@ -60,7 +60,7 @@ def test_server_serves_no_step_of_a_segment_that_is_copied_into_its_directory(
 ):
     if has_forgotten_branches:
         monkeypatch.setattr(ancestry, "MAX_RECENT_BRANCH_COUNT", 1)
-    simulation = Simulation(2)
+    simulation = Simulation(2, min_copies=2)
 
     async def copy_segment():
         segment = (await roll_back_and_continue(simulation))[SEGMENT_NAME]

@@ -76,7 +76,7 @@ def test_replacing_each_server_as_soon_as_the_last_one_serves_loses_no_history(
 def test_server_joins_without_the_history_only_if_three_members_in_two_zones_hold_it(
     blocked_ids, server_count, zone_count, joining_names, waiting_name
 ):
-    simulation = Simulation(41, server_count=server_count, zone_count=zone_count)
+    simulation = Simulation(41, server_count=server_count, zone_count=zone_count, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def replace_servers():

@@ -30,7 +30,6 @@ async def cut_power_before_first_commit(simulation, logged_count=0):
     simulation.check_record_change = undo_commit
     await simulation.wait_until(lambda: not simulation.processes["s0"].is_alive)
     simulation.check_record_change = check_record_change
-    simulation.peak_member_count = 0  # Only a committed manifest preserves it.
     reports = sorted(await build_reports(simulation, []), key=lambda report: not report.find_last_manifest())
     for report in reports[logged_count:]:
         delete_files(simulation, report.member_id, "round")

@@ -18,7 +18,6 @@ from splittune.operations.recovery.commit_record import (
 from splittune.operations.recovery.log_report import build_log_report
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed, SetPaused, SetRevoked
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, hash_steps
-from splittune.protocol.operator import ShrinkRequest
 from splittune.replication.formats.peer_messages import FetchManifest
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
 from splittune.replication.interface import PoolMismatchError, PoolUnavailableError
@@ -166,7 +165,7 @@ def test_step_record_alone_stops_the_servers_that_lack_its_round():
 
 @pytest.mark.parametrize("is_released_record", [False, True])
 def test_server_that_logged_a_lost_revocation_stops_the_pool(is_released_record, monkeypatch):
-    simulation = Simulation(74, server_count=4)
+    simulation = Simulation(74, server_count=4, min_copies=2)
     if is_released_record:
         monkeypatch.setattr(PoolRecord, "build_next_branches", lambda *_, **__: b"")
 
@@ -228,7 +227,7 @@ def test_server_that_was_abandoned_before_the_upgrade_exits_alone(monkeypatch):
 
 
 def test_lost_members_that_return_after_an_accepted_loss_exit_alone():
-    simulation = Simulation(76, server_count=4)
+    simulation = Simulation(76, server_count=4, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def give_up_two_members():
@@ -305,7 +304,7 @@ def test_running_server_does_not_follow_a_recovered_record():
 
 @pytest.mark.parametrize("fault", ["earlier reports", "replaced disks"])
 def test_recovery_refuses_reports_that_do_not_cover_the_last_round(fault):
-    simulation = Simulation(79, server_count=4)
+    simulation = Simulation(79, server_count=4, min_copies=2)
 
     async def recover_twice():
         await simulation.wait_for_acks()
@@ -440,7 +439,7 @@ async def create_second_pool(simulation):
     simulation.cut_power(simulation.names)
     simulation.metadata_values.clear()
     simulation.metadata_values[POOL_KEY] = encode_record(
-        PoolRecord(pool_id="second", job_id=JOB_ID, base_digest=b"")
+        PoolRecord(pool_id="second", job_id=JOB_ID, base_digest=b"", policy=simulation.policy)
     )
     for name in ("s0", "s1"):
         simulation.replace_disk(name)
@@ -454,7 +453,7 @@ async def roll_everything_back(simulation):
 
 
 def test_server_of_the_first_pool_stops_a_second_one():
-    simulation = Simulation(81)
+    simulation = Simulation(81, min_copies=2)
 
     async def start_old_server():
         await create_second_pool(simulation)
@@ -486,7 +485,7 @@ def test_recovery_over_an_unused_second_pool_stops_no_device():
 
 def test_pool_that_is_rolled_back_with_its_store_reuses_step_numbers_until_a_ticket_stops_it():
     """That is a stated limit: the servers read the same bytes as after a power loss (journal/0370)."""
-    simulation = Simulation(82)
+    simulation = Simulation(82, min_copies=2)
 
     def list_acked_numbers():
         return {ack.step_number for acks in simulation.acks.values() for ack in acks}
@@ -523,7 +522,7 @@ def test_pool_that_is_rolled_back_with_its_store_reuses_step_numbers_until_a_tic
 
 @pytest.mark.parametrize("unreachable_names", [[], ["s0", "s1"]])
 def test_server_whose_store_no_recovery_has_reached_answers_no_read(unreachable_names):
-    simulation = Simulation(90)
+    simulation = Simulation(90, min_copies=2)
 
     async def start_with_the_old_store():
         await simulation.wait_for_acks()
@@ -552,7 +551,6 @@ def test_servers_whose_store_no_recovery_has_reached_form_no_epoch():
         await simulation.wait_for_acks()
         old_store = (await take_idle_snapshots(simulation)).metadata_values
         old_value = old_store[POOL_KEY]
-        simulation.peak_member_count = 0  # A recovered record has no members.
         await recover_store(simulation, old_names, allows_loss=True)
         start_servers(simulation, new_names)
         await simulation.wait_for_acks()
@@ -572,7 +570,7 @@ def test_servers_whose_store_no_recovery_has_reached_form_no_epoch():
 
 @pytest.mark.parametrize("later_disks", ["intact", "without step records", "replaced"])
 def test_recovery_from_reports_that_are_all_outdated_answers_nothing(later_disks):
-    simulation = Simulation(91, server_count=4)
+    simulation = Simulation(91, server_count=4, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def reuse_reports():
@@ -626,7 +624,7 @@ def test_recovery_from_reports_that_lack_only_the_last_round_is_refused_by_the_s
 
 @pytest.mark.parametrize("is_holder_lost", [False, True])
 def test_outdated_reports_are_noticed_if_one_holder_continued_with_another_server(is_holder_lost):
-    simulation = Simulation(95, server_count=4)
+    simulation = Simulation(95, server_count=4, min_copies=2)
 
     async def reuse_reports():
         await simulation.wait_for_full_pool()
@@ -646,7 +644,7 @@ def test_outdated_reports_are_noticed_if_one_holder_continued_with_another_serve
 
 
 def test_outdated_reports_are_noticed_if_only_former_members_continued():
-    simulation = Simulation(96, server_count=4)
+    simulation = Simulation(96, server_count=4, min_copies=2)
 
     async def reuse_reports():
         await simulation.wait_for_full_pool()
@@ -674,7 +672,7 @@ def test_outdated_reports_are_noticed_if_only_former_members_continued():
 
 
 def test_snapshot_that_follows_a_passed_check_does_not_make_the_report_outdated():
-    simulation = Simulation(97)
+    simulation = Simulation(97, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def restart_before_first_epoch():
@@ -691,27 +689,22 @@ def test_snapshot_that_follows_a_passed_check_does_not_make_the_report_outdated(
 
 
 @pytest.mark.parametrize("remedy", ["restart", "shrink"])
-def test_recovery_keeps_the_pause_after_the_stop_of_a_zone(remedy):
+def test_recovery_keeps_the_policy(remedy):
     simulation = Simulation(98, server_count=4, zone_count=2)
 
     @run_after_warm_up(simulation)
     async def recover_remaining_zone():
         await stop_servers(simulation, ["s1", "s3"])
         simulation.cut_power(simulation.names)
-        await recover_store(
-            simulation, reports=await build_reports(simulation, ["s1", "s3"]), allows_loss=True
-        )
+        await recover_store(simulation, allows_loss=True)
         step_count = simulation.record.step_count
         start_servers(simulation, ["s0", "s2"])
-        await asyncio.sleep(0.5)
-        member = simulation.processes["s0"].member
-        assert "planned stop of s" in member.stopped_zone_warning and not simulation.record.members
-
         await asyncio.sleep(20)
 
-        assert simulation.record.members and simulation.record.step_count == step_count
+        assert "3 copies in 2 zones" in simulation.processes["s0"].member.get_status().detail
+        assert simulation.record.step_count == step_count
         if remedy == "shrink":
-            await member.shrink_pool(ShrinkRequest(server_count=2, epoch=simulation.record.epoch))
+            await simulation.shrink_pool("s0", 2)
         else:
             start_servers(simulation, simulation.names)
 

@@ -47,7 +47,7 @@ async def start_servers(simulation, names):
 
 @pytest.mark.parametrize("order", ["others running", "others first", "stale first"])
 def test_stale_servers_do_not_continue_from_a_store_that_another_server_proved_outdated(order):
-    simulation = Simulation(50, server_count=4)
+    simulation = Simulation(50, server_count=4, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def restart_with_restored_store():
@@ -76,7 +76,7 @@ def test_stale_servers_do_not_continue_from_a_store_that_another_server_proved_o
 
 
 def test_server_with_lost_steps_does_not_join_a_pool_that_has_passed_its_version():
-    simulation = Simulation(51, server_count=4)
+    simulation = Simulation(51, server_count=4, min_copies=2)
 
     async def continue_from_restored_store():
         await simulation.wait_for_full_pool()

@@ -21,7 +21,7 @@ def start_twin(monkeypatch):
         return MemberInfo(**fields | {"member_id": fields["member_id"].removesuffix("-twin")})
 
     def start_twin(simulation):
-        simulation.disks["s0-twin"] = DiskImage()
+        simulation.disks["s0-twin"], simulation.zones["s0-twin"] = DiskImage(), simulation.zones["s0"]
         simulation.damaged_names.add("s0")
         simulation.start_server("s0-twin")
         return simulation.processes["s0-twin"]

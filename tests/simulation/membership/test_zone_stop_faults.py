@@ -41,33 +41,21 @@ async def pause_store(simulation, monkeypatch, is_trigger, should_resume):
 async def lose_staying_zone(simulation, stop, staying_names):
     await stop
     await asyncio.sleep(15)
-    assert simulation.processes[staying_names[0]].member.stopped_zone_warning
+    assert simulation.processes[staying_names[0]].member.describe_unmet_policy()
     restart_without_disks(simulation, staying_names)
 
 
 @pytest.mark.parametrize("server_count", [4, 5, 6])
-def test_stopped_zone_keeps_a_copy_if_a_server_restarts_before_the_first_commit_without_it(server_count):
+def test_stopped_zone_keeps_a_copy_if_a_server_restarts_meanwhile(server_count):
     simulation, early_names, late_names = create_pool(server_count, has_zones=True)
 
     @run_after_warm_up(simulation)
     async def restart_server():
         stop = asyncio.create_task(stop_servers(simulation, early_names))
-        while not simulation.record.stopped_zone_member_ids:
-            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.1)
         simulation.kill_process(late_names[-1])
         await stop
         simulation.start_server(late_names[-1])
-        await lose_staying_zone(simulation, stop, late_names)
-
-
-@pytest.mark.parametrize("server_count", [4, 5, 6])
-def test_stopped_zone_keeps_a_copy_if_the_epoch_without_it_starts_after_its_exit(monkeypatch, server_count):
-    simulation, early_names, late_names = create_pool(server_count, has_zones=True)
-
-    @run_after_warm_up(simulation)
-    async def delay_epoch():
-        stop = asyncio.create_task(stop_servers(simulation, early_names))
-        await pause_store(simulation, monkeypatch, lambda record: record.stopped_zone_member_ids, stop.done)
         await lose_staying_zone(simulation, stop, late_names)
 
 
@@ -95,11 +83,15 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
         await secure_version(rescue)
         await asyncio.sleep(10)  # The write of a large model.
 
+    async def stop_during_pause():
+        await simulation.wait_until(lambda: simulation.cut_links)
+        await stop_servers(simulation, early_names)
+
     @run_after_warm_up(simulation)
     async def delay_commit():
         with monkeypatch.context() as patch:
             patch.setattr(VersionRescue, "secure_version", secure_version_slowly)
-            stop = asyncio.create_task(stop_servers(simulation, early_names))
+            stop = asyncio.create_task(stop_during_pause())
             await pause_store(
                 simulation,
                 monkeypatch,
@@ -113,9 +105,7 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
     ("server_count", "store_outage_seconds"),
     [
         *product((3, 4, 6), (0, 8)),  # The second value exceeds an election of etcd's leader.
-        pytest.param(
-            4, 60, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1250")
-        ),
+        (4, 60),
     ],
 )
 def test_stop_of_a_zone_counts_if_the_other_one_loses_power_meanwhile(server_count, store_outage_seconds):
@@ -150,8 +140,7 @@ def test_stop_of_a_zone_counts_if_the_other_one_loses_power_just_before_its_exit
         await lose_staying_zone(simulation, stop, staying_names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/1253")
-def test_stop_of_all_servers_within_two_seconds_is_no_stop_of_a_zone():
+def test_stop_of_all_servers_within_two_seconds_needs_no_operator_at_the_next_start():
     simulation, late_names, early_names = create_pool(5, has_zones=True)
 
     @run_after_warm_up(simulation)
@@ -159,11 +148,11 @@ def test_stop_of_all_servers_within_two_seconds_is_no_stop_of_a_zone():
         stop = asyncio.create_task(stop_servers(simulation, early_names))
         await asyncio.sleep(2)
         await asyncio.gather(stop, stop_servers(simulation, late_names))
-        assert not simulation.record.stopped_zone_member_ids
+        restart_without_disks(simulation, [])
 
 
 def test_servers_keep_their_outdated_logs_while_no_disk_has_the_last_version():
-    simulation, early_names, late_names = create_pool(6, has_zones=True)
+    simulation, early_names, late_names = create_pool(6, has_zones=True, min_zones=1)
 
     def list_log_files():
         return [parse_entry_names(simulation.disks[name].files) for name in early_names]

@@ -36,7 +36,7 @@ async def request_grant(process):
 @pytest.mark.parametrize("fault", ["pause", "partition"])
 @pytest.mark.parametrize("cause", COMMAND_PAIRS)
 def test_outdated_ledger_does_not_stop_a_device(cause, fault):
-    simulation = Simulation(0)
+    simulation = Simulation(0, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def run_scenario():
@@ -79,7 +79,7 @@ def test_deferred_steps_return_to_the_queue_before_the_commit():
 
 
 def test_step_source_observes_every_abort():
-    simulation = Simulation(0)
+    simulation = Simulation(0, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def run_scenario():

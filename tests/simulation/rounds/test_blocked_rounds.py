@@ -60,7 +60,7 @@ def drop_messages(patch, is_dropped):
 @pytest.mark.parametrize("direction", ["inbound", "outbound"])
 @pytest.mark.parametrize(("server_count", "names"), [(3, ["s0"]), (4, ["s3"]), (6, ["s0", "s2"])])
 def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count, names, direction):
-    simulation = Simulation(server_count, server_count=server_count)
+    simulation = Simulation(server_count, server_count=server_count, min_copies=2)
     sides = (simulation.names, names) if direction == "inbound" else (names, simulation.names)
 
     @run_after_warm_up(simulation)
@@ -73,7 +73,7 @@ def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count
 
 @pytest.mark.parametrize(("name", "restarted_name"), list(permutations(["s0", "s1", "s2"], 2)))
 def test_blocker_in_an_epoch_of_two_is_replaced_by_a_joining_server(name, restarted_name):
-    simulation = Simulation(7)
+    simulation = Simulation(7, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def fail_connections():
@@ -87,7 +87,7 @@ def test_blocker_in_an_epoch_of_two_is_replaced_by_a_joining_server(name, restar
 
 @pytest.mark.parametrize(("server_count", "restart_count"), [(5, 2), (5, 3), (5, 4), (3, 2)])
 def test_member_that_restarted_servers_cannot_reach_is_replaced_by_them(server_count, restart_count):
-    simulation = Simulation(8, server_count=server_count)
+    simulation = Simulation(8, server_count=server_count, min_copies=2)
     *other_names, name = simulation.names
 
     @run_after_warm_up(simulation)
@@ -126,7 +126,7 @@ def test_slow_rounds_cause_no_probes_and_unanswered_ones_are_repeated_rarely(mon
 
 @pytest.mark.parametrize("server_count", [3, 5])
 def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(server_count):
-    simulation = Simulation(1, server_count=server_count)
+    simulation = Simulation(1, server_count=server_count, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def lose_writes():
@@ -141,7 +141,7 @@ def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(server
     [("aaa", ["s2"]), ("aaaab", ["s4"]), ("abcabc", ["s4", "s5"]), ("abababa", ["s0", "s2", "s4", "s6"])],
 )
 def test_pool_continues_without_servers_whose_disks_hang(zones, names):
-    simulation = Simulation(2, server_count=len(zones))
+    simulation = Simulation(2, server_count=len(zones), min_copies=2, min_zones=1)
     simulation.zones = dict(zip(simulation.names, zones, strict=True))
 
     @run_after_warm_up(simulation)
@@ -189,7 +189,7 @@ def drop_scores(patch, name):
     [(block_epochs, "s0"), (block_epochs, "s1"), (fail_commits, "s0"), (drop_scores, "s1")],
 )
 def test_server_whose_fault_no_probe_detects_is_tried_ever_more_rarely(monkeypatch, inject_fault, name):
-    simulation = Simulation(3)
+    simulation = Simulation(3, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def block_rounds():
@@ -203,7 +203,7 @@ def test_server_whose_fault_no_probe_detects_is_tried_ever_more_rarely(monkeypat
 @pytest.mark.parametrize("name", ["s0", "s1"])
 @pytest.mark.parametrize("server_count", [4, 6])
 def test_server_whose_engine_hangs_between_epochs_stays_evicted_until_it_returns(server_count, name):
-    simulation = Simulation(10, server_count=server_count)
+    simulation = Simulation(10, server_count=server_count, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def block_engine():

@@ -66,7 +66,7 @@ def test_slow_commits_do_not_delay_the_exchange(monkeypatch, is_large_back, expe
 
 @pytest.mark.parametrize("seed", range(4))
 def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(seed):
-    simulation = create_busy_pool(seed)
+    simulation = create_busy_pool(seed, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def abort_open_round():

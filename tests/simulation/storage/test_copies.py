@@ -1,4 +1,4 @@
-"""The minimum copy count of a large pool, and the loss of every disk that holds a tile."""
+"""The minimum copy count, and the loss of every disk that holds a tile."""
 
 import asyncio
 import struct
@@ -52,7 +52,7 @@ def test_large_pool_never_acks_with_two_copies(is_restarted):
 
 
 def test_pool_of_four_continues_with_two_copies():
-    simulation = Simulation(21, server_count=4)
+    simulation = Simulation(21, server_count=4, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def kill_two_members():
@@ -74,7 +74,7 @@ def test_shrunk_pool_acks_with_two_copies_until_it_grows_again():
         request = ShrinkRequest(server_count=2, epoch=simulation.record.epoch)
         size = await member.shrink_pool(request)
         assert (size.server_count, size.min_member_count) == (2, 2)
-        simulation.peak_member_count = 2
+        simulation.min_copy_count = 2
         assert await member.shrink_pool(request) == size
         await simulation.wait_for_acks()
         assert get_member_ids(simulation) == ["s2", "s4"]
@@ -165,7 +165,7 @@ def test_state_export_outlasts_commits():
 
 
 def test_copy_count_includes_restarted_holders_only_if_their_disks_have_the_round():
-    simulation = Simulation(24, min_member_count=3)
+    simulation = Simulation(24)
 
     @run_after_warm_up(simulation)
     async def restart_with_empty_disk():

@@ -107,7 +107,7 @@ def test_files_copied_into_a_running_servers_directory_are_not_overwritten():
 
 
 def test_server_changes_no_file_during_a_slow_copy_that_has_no_marker():
-    other, simulation = Simulation(1), Simulation(2)
+    other, simulation = Simulation(1, min_copies=2), Simulation(2, min_copies=2)
     other.metadata_values = {key: change_pool_id(value) for key, value in other.metadata_values.items()}
     other.run(other.wait_for_acks)
     copied_files = {name: content for name, content in other.disks["s0"].files.items() if name != MARKER_NAME}
@@ -146,7 +146,7 @@ def test_starting_server_reports_its_failed_disk_and_joins_with_a_new_one(fault)
     [(HistoryStore, "load_coverage", "fail"), (RoundLog, "sync_pool_id", "empty")],
 )
 def test_server_survives_a_disk_fault_during_its_start(monkeypatch, owner_class, method_name, fault):
-    simulation, original_method = Simulation(1), getattr(owner_class, method_name)
+    simulation, original_method = Simulation(1, min_copies=2), getattr(owner_class, method_name)
 
     async def call_after_fault(instance):
         if CURRENT_PROCESS.get().name == "s2":

@@ -100,7 +100,7 @@ def test_pool_continues_from_its_logs_once_all_disks_work_again(fault):
 @pytest.mark.parametrize("is_young", [False, True])
 @pytest.mark.parametrize("is_readable", [False, True])
 def test_new_servers_join_with_the_history_of_failed_disks_that_are_readable(is_readable, is_young):
-    simulation = Simulation(12)
+    simulation = Simulation(12, min_copies=2)
 
     async def replace_all_servers():
         await simulation.wait_for_full_pool()
@@ -189,7 +189,7 @@ def test_running_server_accepts_the_replacement_of_its_hung_disk():
 
 
 def test_running_server_does_not_touch_a_directory_of_another_pool():
-    other, simulation = Simulation(6), Simulation(6)
+    other, simulation = Simulation(6), Simulation(6, min_copies=2)
     other.metadata_values = {key: change_pool_id(value) for key, value in other.metadata_values.items()}
     other.run(other.wait_for_acks)
 

@@ -186,7 +186,7 @@ def test_proof_on_one_disk_stops_every_server_if_all_holders_of_a_tile_are_absen
 
 
 def test_pool_restarts_without_an_absent_member_of_the_open_round():
-    simulation = Simulation(24)
+    simulation = Simulation(24, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def cut_power_before_commit():

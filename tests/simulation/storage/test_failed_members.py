@@ -18,7 +18,7 @@ from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
 
 @pytest.mark.parametrize("server_count", [3, 4])
 def test_server_with_an_old_disk_writes_the_version_from_their_memory(server_count):
-    simulation = Simulation(1, server_count=server_count)
+    simulation = Simulation(1, server_count=server_count, min_copies=2)
     *member_names, survivor_name = simulation.names
 
     @run_after_warm_up(simulation)

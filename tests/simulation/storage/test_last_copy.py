@@ -6,7 +6,6 @@ import pytest
 
 from splittune.protocol.control import SetPaused
 from splittune.replication.lineage.read_quorum import select_survivor_reads
-from splittune.replication.recovery.rescue import VersionRescue
 from tests.simulation.copy_checks import count_real_copies
 from tests.simulation.harness import Simulation
 from tests.simulation.history.test_history_handover import stop_servers
@@ -55,7 +54,7 @@ def test_stop_waits_while_only_memory_has_the_version(caplog, fault, remedy):
 @pytest.mark.parametrize("server_count", [3, 8])
 @pytest.mark.parametrize("is_simultaneous", [False, True])
 def test_server_with_a_failed_disk_exits_after_the_planned_stop_of_the_holders(server_count, is_simultaneous):
-    simulation = Simulation(3, server_count=server_count, device_count=2)
+    simulation = Simulation(3, server_count=server_count, device_count=2, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def stop_pool():
@@ -94,7 +93,7 @@ def test_stop_does_not_count_the_disk_of_a_server_that_stopped_earlier(server_co
 def test_server_with_a_failed_disk_saves_the_model_although_it_missed_an_empty_round(
     stop_delay_seconds, is_store_lost
 ):
-    simulation = Simulation(7)
+    simulation = Simulation(7, min_copies=2)
 
     @run_after_warm_up(simulation)
     async def lose_other_servers():
@@ -148,41 +147,7 @@ def test_only_an_empty_new_disk_takes_the_last_copy_without_the_metadata_store(i
             disk.is_failed = False
 
 
-@pytest.mark.parametrize("next_method_name", ["secure_version", "_fetch_manifest"])
-def test_last_server_of_a_zone_writes_its_version_although_an_empty_round_follows(
-    monkeypatch, next_method_name
-):
-    simulation, next_method = Simulation(5, server_count=5), getattr(VersionRescue, next_method_name)
-    simulation.zones["s4"] = "small"
-
-    async def call_after_empty_round(rescue, *arguments):
-        monkeypatch.undo()
-        version = simulation.record.version
-        simulation.kill_process("s3")
-        await simulation.wait_until(lambda: simulation.record.version > version)
-        await rescue._context.view.read_record()  # As a client's read does.
-        return await next_method(rescue, *arguments)
-
-    @run_after_warm_up(simulation)
-    async def stop_small_zone():
-        monkeypatch.setattr(VersionRescue, next_method_name, call_after_empty_round)
-        await stop_servers(simulation, ["s4"])
-        assert not simulation.processes["s3"].is_alive
-        restart_without_disks(simulation, simulation.names[:4])
-
-
-@pytest.mark.parametrize(
-    "is_paused",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="Two members continue alone (journal/1038)."
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_paused", [True, False])
 @pytest.mark.parametrize("server_count", [3, 4])
 def test_small_pool_survives_the_loss_of_two_disks_after_planned_stops(server_count, is_paused):
     simulation = Simulation(6, server_count=server_count)

@@ -160,7 +160,7 @@ def test_member_with_another_manifest_repairs_itself_and_its_log_is_not_replayed
 
 @pytest.mark.parametrize("change", ["none", "empty disk", "flipped bit"])
 def test_restart_with_the_same_holders_writes_a_snapshot_only_on_a_disk_that_lacks_data(change):
-    simulation = Simulation(67, min_member_count=3, snapshot_interval_versions=1000)
+    simulation = Simulation(67, snapshot_interval_versions=1000)
 
     @run_after_warm_up(simulation)
     async def restart_twice():

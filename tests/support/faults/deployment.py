@@ -45,6 +45,8 @@ class Deployment:
         server_count: int = 3,
         device_count: int = 6,
         etcd_member_count: int = 1,
+        min_copy_count: int
+        | None = None,  # By default, 2 for a pool of up to four, so that it survives faults.
         pool_settings: Mapping[str, Any] | None = None,
         training_settings: Mapping[str, Any] | None = None,
         device_settings: Mapping[str, Any] | None = None,
@@ -68,6 +70,7 @@ class Deployment:
                     server_count=0,
                     thread_count=1,
                     etcd_endpoints=self.etcd.endpoints,
+                    min_copy_count=min_copy_count or (2 if server_count <= 4 else 3),
                 )
             )
             self._recorders = stack.enter_context(ExitStack())

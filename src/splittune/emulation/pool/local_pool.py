@@ -24,6 +24,7 @@ from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.operations.pool_creation import create_pool, mark_existing_pool, store_first_record
 from splittune.protocol.connection import ConnectionFailedError, PoolConnection
+from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.replication.adapters.metadata.etcd import EtcdSettings, build_default_prefix
 
 SPLITTUNE_COMMAND = (sys.executable, "-m", "splittune")
@@ -95,11 +96,12 @@ class LocalPool:
         first_port: int | None = None,
         first_peer_port: int | None = None,
         is_temporary: bool = False,
+        min_copy_count: int = 2,
     ) -> None:
         """thread_count defaults to an equal share of the cores, and ports to unused ones.
 
         is_temporary is for a test or benchmark that discards the pool and its devices: it does not count
-        as the job's pool.
+        as the job's pool. min_copy_count applies to a new pool; a third copy on the same disk gains little.
         """
         self.job = job
         self.directory = directory
@@ -114,6 +116,7 @@ class LocalPool:
         self._first_port = first_port
         self._first_peer_port = first_peer_port
         self._is_temporary = is_temporary
+        self.policy = DEFAULT_POOL_POLICY.configure(min_copy_count, None)
         self._initialized_directory: Path | None = None
         directory.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as self._resources:
@@ -273,9 +276,9 @@ class LocalPool:
         has_server_data = any(self.directory.glob(_SERVER_DATA_PATTERN))
         if self._is_temporary:
             if not has_server_data:
-                await store_first_record(job_id, settings)
+                await store_first_record(job_id, settings, self.policy)
         elif not await mark_existing_pool(self.job, settings) and not has_server_data:
-            await create_pool(self.job, settings)
+            await create_pool(self.job, settings, self.policy)
 
     def _reserve_address(self, port: int) -> str:
         return self._resources.enter_context(contextlib.closing(PortReservation(port))).address

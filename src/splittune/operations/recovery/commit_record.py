@@ -88,6 +88,8 @@ async def recover_record(
     )
     if manifest:
         record = _commit_logged_rounds(record, manifest, reports, tile_sizes)
+    elif stored:
+        record = msgspec.structs.replace(record, policy=stored.policy)
 
     _check_job(record, reports, old_records, allows_loss=allows_loss)
     abandoned = [old for old in old_records if _has_lost_commits(old, record, reports, tile_sizes)]

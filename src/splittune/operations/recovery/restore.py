@@ -187,6 +187,7 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, membe
         ledger_checksum=compute_checksum(ledger_update),
         tiles_checksum=compute_checksum(b"".join(map(compute_checksum, blobs.values()))),
         holder_count=HOLDER_COUNT,
+        policy=header.policy or msgspec.UNSET,
         branches=Ancestry(b"", header.version).start_branch(
             secrets.token_bytes(BRANCH_ID_BYTES), is_deliberate=True
         ),

@@ -96,7 +96,6 @@ class PoolView:
         self._unconfirmed_commits: dict[MemberInfo, tuple[CommitId, int]] = {}
         self._confirmation_lock = asyncio.Lock()
         self._successor: MemberInfo | None = None  # As reported by a peer.
-        self.stopped_zone_epoch = -1  # The last observed one with `PoolRecord.stopped_zone_member_ids`.
         self._failed_swap_bytes = 0  # Of a swap that got no answer, until one of that size gets one.
 
     @property
@@ -183,8 +182,6 @@ class PoolView:
             elif record.version > self.record.version:
                 self.equivalent_records.append(self.record)
             self.record = record
-            if record.stopped_zone_member_ids:
-                self.stopped_zone_epoch = record.epoch
             self._unconfirmed_commits = {
                 peer: item
                 for peer, item in self._unconfirmed_commits.items()

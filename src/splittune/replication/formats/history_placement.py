@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
+from splittune.protocol.durability import get_attainable_policy, is_durable
 
 SLOT_COUNT = 256  # A segment's slot is its index modulo this. At 3,000 steps/s, the slots cycle about daily.
 
@@ -17,7 +17,8 @@ SLOT_COUNT = 256  # A segment's slot is its index modulo this. At 3,000 steps/s,
 def place_slots(zones_by_id: Mapping[str, str]) -> list[list[str]]:
     """Return the member ids that hold each slot: up to COPY_COUNT, in two zones if there are several."""
     member_ids = sorted(zones_by_id)
-    copy_count, zones = min(COPY_COUNT, len(member_ids)), set(zones_by_id.values())
+    policy = get_attainable_policy(zones_by_id.values())
+    copy_count = policy.min_copy_count
     max_load = -(-SLOT_COUNT * copy_count // len(member_ids))
     holders: list[list[str]] = [[] for _ in range(SLOT_COUNT)]
     loads = dict.fromkeys(member_ids, 0)
@@ -26,7 +27,7 @@ def place_slots(zones_by_id: Mapping[str, str]) -> list[list[str]]:
         if len(holders[slot]) == copy_count or member_id in holders[slot]:
             return False
         holder_zones = (zones_by_id[key] for key in (*holders[slot], member_id))
-        return len(holders[slot]) < copy_count - 1 or can_lose_any_zone(holder_zones, zones)
+        return len(holders[slot]) < copy_count - 1 or is_durable(holder_zones, policy)
 
     def add_holder(slot: int, member_id: str) -> None:
         holders[slot].append(member_id)

@@ -5,7 +5,9 @@ import heapq
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 
-COPY_COUNT = 3  # A commit needs this many durable copies.
+from splittune.protocol.durability import COPY_COUNT as COPY_COUNT
+from splittune.protocol.durability import get_attainable_policy, is_durable
+
 HOLDER_COUNT = COPY_COUNT + 1  # So a commit never waits for the slowest holder.
 
 
@@ -19,10 +21,12 @@ class Placement:
     held_tiles: tuple[tuple[int, ...], ...]  # By rank.
 
     def is_quorum(self, ranks: Collection[int]) -> bool:
-        """Return whether ranks include COPY_COUNT holders of every tile, in 2 zones if its holders are."""
+        """Return whether ranks include enough holders of every tile, for the strictest attainable policy."""
         return all(
-            len(copies := holders.intersection(ranks)) >= min(COPY_COUNT, len(holders))
-            and can_lose_any_zone((self.zones[r] for r in copies), (self.zones[r] for r in holders))
+            is_durable(
+                (self.zones[rank] for rank in holders.intersection(ranks)),
+                get_attainable_policy(self.zones[rank] for rank in holders),
+            )
             for holders in self.holder_sets
         )
 
@@ -60,11 +64,6 @@ def place_tiles(
     return [holders_by_first[rank] for rank in assign_default_owners(tile_sizes, len(zones))]
 
 
-def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) -> bool:
-    """Return whether the holders are in 2 zones, or all servers are in their one zone."""
-    return len(set(holder_zones)) >= min(2, len(set(server_zones)))
-
-
 def _select_holders(first: int, zones: Sequence[str], holder_count: int) -> tuple[int, ...]:
     # Disjoint groups minimize the number of failures that lose data or delay a commit. Striding through
     # the ranks in zone order spreads each group over the zones.
@@ -81,3 +80,7 @@ def _select_holders(first: int, zones: Sequence[str], holder_count: int) -> tupl
         holders.append(min(candidates, key=lambda rank: sum(zones[rank] == zones[h] for h in holders)))
         candidates.remove(holders[-1])
     return tuple(holders)
+
+
+def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) -> bool:
+    return len(set(holder_zones)) >= get_attainable_policy(server_zones).min_zone_count

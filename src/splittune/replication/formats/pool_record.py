@@ -2,14 +2,16 @@
 
 import asyncio
 import hashlib
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
 from splittune.protocol.control import RecordRollback
+from splittune.protocol.durability import COPY_COUNT, DurabilityPolicy, PoolPolicy
 from splittune.replication.formats.ancestry import BRANCH_ID_BYTES, Ancestry, CommitId
 from splittune.replication.formats.blob_file import compute_checksum
-from splittune.replication.formats.placement import COPY_COUNT, Placement, build_placement
+from splittune.replication.formats.placement import Placement, build_placement
+from splittune.replication.formats.released_policy import derive_policy
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.interface import MemberInfo, MemberSettings, PoolMismatchError
 
@@ -25,8 +27,6 @@ MEMBER_KEY_PREFIXES = REGISTRY_PREFIX, PROBE_PREFIX, VOTE_PREFIX  # Each is foll
 LEDGER_PART = -1
 MANIFEST_BLOB = "manifest"
 
-# From this size on, a pool survives two failures and still has COPY_COUNT members (journal/0112).
-_LARGE_POOL_MEMBER_COUNT = 5
 _ROUND_CHECKSUM_BYTES = 4
 _BYTES_PER_YIELD = 256  # Trying their bits takes about 6 ms in a record of 8 kB.
 _FIRST_CHECKSUMMED_FORMAT_VERSION = 4
@@ -122,7 +122,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     timeline: int | msgspec.UnsetType = msgspec.UNSET
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
     ticket_limit: TicketLimit | msgspec.UnsetType = msgspec.UNSET  # The record's, for the next recovery.
-    stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # Likewise.
+    stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # Only release 0.3.1.
+    policy: PoolPolicy | msgspec.UnsetType = msgspec.UNSET  # The record's. Since release 0.4.0.
 
     @property
     def ancestry(self) -> Ancestry:
@@ -182,12 +183,13 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
     # The history_id of a record in another store. No server uses this record any longer.
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET
-    # The servers whose planned stop has left the members in one zone. Those commit no step and no command.
+    # Only release 0.3.1 wrote it. See `derive_policy`.
     stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # The last (epoch, version) in each server's report, or None for a lost member. See `report_checks`.
     unchecked_reports: dict[str, tuple[int, int] | None] | msgspec.UnsetType = msgspec.UNSET
     # Set while a recovery retires the job's other records. No server uses this one meanwhile.
     is_incomplete: bool | msgspec.UnsetType = msgspec.UNSET
+    policy: PoolPolicy | msgspec.UnsetType = msgspec.UNSET  # Since release 0.4.0. See `get_policy`.
 
     @property
     def ticket_limit(self) -> TicketLimit | None:
@@ -296,10 +298,28 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             return max(len(self.members), len(self.holders))
         return self.peak_member_count
 
-    def get_min_member_count(self, settings: MemberSettings) -> int:
-        """Return the smallest size of the next epoch."""
-        is_large = self.get_peak_member_count() >= _LARGE_POOL_MEMBER_COUNT
-        return max(settings.min_member_count, COPY_COUNT if is_large else 0)
+    def get_policy(self) -> PoolPolicy:
+        return self.policy or derive_policy(
+            self.get_peak_member_count(),
+            {server.zone for server in self.members or self.holders},
+            has_stopped_zone=bool(self.stopped_zone_member_ids),
+        )
+
+    def get_required_policy(self, settings: MemberSettings) -> DurabilityPolicy:
+        """Return what the members of the next epoch must meet, if a server with settings proposes them."""
+        minimum = DurabilityPolicy(settings.min_member_count, 1)
+        is_single_server = settings.min_member_count == 1 and self.get_peak_member_count() <= 1
+        return minimum if is_single_server else self.get_policy().current.raise_to(minimum)
+
+    def store_policy(self) -> "PoolRecord":
+        """Return an equivalent record of the current format, whose policy no other field affects."""
+        return msgspec.structs.replace(
+            self,
+            format_version=FORMAT_VERSION,
+            durable_snapshot_version=self.get_next_watermark(),
+            policy=self.get_policy(),
+            stopped_zone_member_ids=msgspec.UNSET,
+        )
 
     def commit_round(self, manifest: Manifest) -> "PoolRecord":
         manifest_hash = manifest.compute_hash()
@@ -328,6 +348,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             timeline=manifest.timeline,
             is_rolled_back=manifest.is_rolled_back,
             stopped_zone_member_ids=manifest.stopped_zone_member_ids,
+            policy=manifest.policy,
             pending_rollback=pending if is_still_pending else msgspec.UNSET,
         )
 
@@ -335,47 +356,18 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Record that a quorum of the holders has a snapshot of version or a later one."""
         return msgspec.structs.replace(self, durable_snapshot_version=max(self.get_next_watermark(), version))
 
-    def raise_epoch(self, members: tuple[MemberInfo, ...], leaving_ids: Collection[str] = ()) -> "PoolRecord":
-        """leaving_ids are those of the servers that are stopping as planned."""
+    def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
         peak_count = max(self.get_peak_member_count(), len(members))
+        policy = self.get_policy().grow_to(member.zone for member in members)
+        if peak_count == len(members) == 1:  # See `get_required_policy`.
+            policy = policy.shrink_to(DurabilityPolicy(1, 1))
         return msgspec.structs.replace(
-            self,
-            format_version=FORMAT_VERSION,
+            self.store_policy(),
             epoch=self.epoch + 1,
             members=members,
             unchecked_reports=msgspec.UNSET if members else self.unchecked_reports,
             peak_member_count=peak_count,
-            stopped_zone_member_ids=self._list_stopped_zone_members(members, leaving_ids) or msgspec.UNSET,
-            durable_snapshot_version=self.get_next_watermark(),
-        )
-
-    def _list_stopped_zone_members(
-        self, members: Sequence[MemberInfo], leaving_ids: Collection[str]
-    ) -> tuple[str, ...]:
-        """Return the stopped_zone_member_ids of the next epoch, which has members."""
-        zones, stopped_ids = {member.zone for member in members}, self.stopped_zone_member_ids or ()
-        if members == self.members:
-            return stopped_ids
-        if len(zones) != 1:
-            return ()
-        # A recovered record has no members. A stopped server may return with the remaining zone.
-        if zones == {server.zone for server in self.members or self.holders}:
-            return () if any(member.member_id in stopped_ids for member in members) else stopped_ids
-        return tuple(m.member_id for m in self.members if m.zone not in zones and m.member_id in leaving_ids)
-
-    def mark_stopped_zone(self, member_ids: tuple[str, ...]) -> "PoolRecord":
-        """Record the planned stop of members that have exited before an epoch without them could start."""
-        return msgspec.structs.replace(self, epoch=self.epoch + 1, stopped_zone_member_ids=member_ids)
-
-    def excludes_stopped_zone(self, members: Sequence[MemberInfo]) -> bool:
-        """Return whether any commit of members would outdate the only logs of a second zone."""
-        stopped = [m for m in self.members if m.member_id in (self.stopped_zone_member_ids or ())]
-        return (
-            bool(stopped)
-            and len({member.zone for member in members}) == 1
-            and not any(
-                m.zone == other.zone or m.member_id == other.member_id for m in members for other in stopped
-            )
+            policy=policy,
         )
 
     def request_rollback(self, evidence: str, timeline: int = 0) -> "PoolRecord":
@@ -388,11 +380,13 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         )
         return msgspec.structs.replace(self.raise_epoch(self.members), pending_rollback=command)
 
-    def shrink_pool(self, member_count: int) -> "PoolRecord":
-        """Raise the epoch too, so that members of one epoch agree on peak_member_count."""
-        return msgspec.structs.replace(
-            self, epoch=self.epoch + 1, peak_member_count=member_count, stopped_zone_member_ids=msgspec.UNSET
-        )
+    def shrink_pool(self, member_count: int, zone_count: int) -> "PoolRecord":
+        """Return this record itself unless it expects more members or zones. The caller raises the epoch."""
+        peak_count = min(member_count, self.get_peak_member_count())
+        policy = self.get_policy().shrink_to(DurabilityPolicy(member_count, zone_count))
+        if (peak_count, policy) == (self.get_peak_member_count(), self.get_policy()):
+            return self
+        return msgspec.structs.replace(self.store_policy(), peak_member_count=peak_count, policy=policy)
 
     def is_entry_needed(self, entry: LogEntry) -> bool:
         """Return whether entry holds committed data at or above the watermark."""

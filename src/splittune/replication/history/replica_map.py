@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from splittune.protocol.durability import COPY_COUNT, ZONE_COUNT
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange
 from splittune.replication.formats.history_files import get_segment_index, get_segment_range
 from splittune.replication.formats.history_placement import SLOT_COUNT
-from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberInfo
 
 _Mask = npt.NDArray[np.bool_]
@@ -66,7 +66,7 @@ class HistorySurvey:
         zone_counts = sum(
             self._is_held_by(info for info in inventories if info.zone == zone) for zone in zones
         )
-        self._lacks_copies = (self._copy_counts < COPY_COUNT) | (zone_counts < min(2, len(zones)))
+        self._lacks_copies = (self._copy_counts < COPY_COUNT) | (zone_counts < min(ZONE_COUNT, len(zones)))
 
     @property
     def copy_count(self) -> int:

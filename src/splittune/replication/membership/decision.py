@@ -1,7 +1,7 @@
 """The pure function that decides whether a member should raise the epoch, and with whom.
 
-These rules provide liveness only. Safety comes from the compare-and-swap on the pool record, which
-fences the open round whoever makes it.
+No change has members that fail the durability policy. The other rules provide liveness only: safety comes
+from the compare-and-swap on the pool record, which fences the open round whoever makes it.
 
 After an abort or a stall, the same members try again. If that fails too, the next epoch omits those that
 block the round (journal/0602).
@@ -13,8 +13,8 @@ from dataclasses import dataclass
 from statistics import median_low
 
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
+from splittune.protocol.durability import DurabilityPolicy, get_attainable_policy, is_durable
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import MemberInfo
 
@@ -28,7 +28,7 @@ class Observation:
     heartbeats: Mapping[str, Heartbeat]  # Within the peer timeout; includes this member's own.
     overdue_ids: frozenset[str]  # Peers whose last heartbeat is close to the timeout.
     live_ids: frozenset[str]  # Servers with an unexpired heartbeat in the metadata store.
-    min_member_count: int
+    policy: DurabilityPolicy
     lag_timeout_seconds: float
     is_retry: bool = False  # The previous epoch had the same members, and no step has committed since.
     previous_aborting_ids: frozenset[str] = frozenset()  # Members that aborted a round in the previous epoch.
@@ -48,6 +48,9 @@ class Observation:
             and first_id not in self.heartbeats[second_id].unconfirmed_link_ids
         )
 
+    def meets_policy(self, member_ids: Collection[str]) -> bool:
+        return is_durable((self.heartbeats[key].info.zone for key in member_ids), self.policy)
+
     def has_checkpoint(self, member_id: str) -> bool:
         """Return whether member_id has the pinned checkpoint, or none of its peers has one."""
         return self.heartbeats[member_id].has_pinned_checkpoint or not any(
@@ -63,8 +66,8 @@ class Observation:
         if self.has_checkpoint(joiner_id):
             return False
         holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_checkpoint(key)]
-        zones = {self.heartbeats[key].info.zone for key in (joiner_id, *member_ids)}
-        return len(holder_zones) < COPY_COUNT or not can_lose_any_zone(holder_zones, zones)
+        zones = (self.heartbeats[key].info.zone for key in (joiner_id, *member_ids))
+        return not is_durable(holder_zones, get_attainable_policy(zones))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -92,27 +95,7 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     # A member outside the epoch only asks to join, unless nobody is left to admit it.
     can_decide = not incumbent_ids or own_id in incumbent_ids
     change = _decide_change(observation, connected_ids, joiner_ids) if can_decide else None
-    change = change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
-    if change and (
-        record.excludes_stopped_zone(change.members) or _outdates_leaving_zone(observation, change)
-    ):
-        return None
-    return change
-
-
-def _outdates_leaving_zone(observation: Observation, change: MembershipChange) -> bool:
-    """Return whether change omits a zone that has the last version only in its logs, and cannot write it.
-
-    Once that zone has exited, `excludes_stopped_zone` protects those logs.
-    """
-    record = observation.record
-    if change.is_planned or record.stopped_zone_member_ids:
-        return False
-    leavers = {key: peer for key, peer in observation.heartbeats.items() if peer.is_leaving}
-    stopped_ids = record.raise_epoch(change.members, leavers).stopped_zone_member_ids or ()
-    return bool(stopped_ids) and not any(
-        leavers[key].is_eligible and leavers[key].state_version == record.version for key in stopped_ids
-    )
+    return change or _replace_unreachable_members(observation, connected_ids, joiner_ids)
 
 
 def _decide_change(
@@ -127,10 +110,10 @@ def _decide_change(
     if observation.is_retry and len(healthy_ids) == len(record.members):
         unblocked_ids = _remove_blockers(observation, healthy_ids)
         remaining_ids = _add_joiners(observation, unblocked_ids, joiner_ids)
-        keeps_blocker = len(remaining_ids) < observation.min_member_count
+        keeps_blocker = not observation.meets_policy(remaining_ids)
         if not keeps_blocker:
             healthy_ids, member_ids, cause = unblocked_ids, remaining_ids, "blocking the rounds"
-    if len(member_ids) < observation.min_member_count or own_id not in (*healthy_ids, *member_ids):
+    if not observation.meets_policy(member_ids) or own_id not in (*healthy_ids, *member_ids):
         return None
 
     members = tuple(heartbeats[key].info for key in sorted(member_ids))
@@ -159,11 +142,11 @@ def _decide_change(
 def _replace_unreachable_members(
     observation: Observation, connected_ids: list[str], joiner_ids: list[str]
 ) -> MembershipChange | None:
-    """Omit the members that some joiner cannot reach, if that gives a larger epoch."""
+    """Omit the members that some joiner cannot reach, if that gives a larger or the only epoch."""
     if not joiner_ids:
         return None
-    own_id, min_count = observation.member_id, observation.min_member_count
-    member_count = len(_add_joiners(observation, connected_ids, joiner_ids))
+    own_id, current_ids = observation.member_id, _add_joiners(observation, connected_ids, joiner_ids)
+    member_count = len(current_ids) if observation.meets_policy(current_ids) else 0
     subsets = {
         tuple(key for key in connected_ids if observation.can_exchange_tiles(joiner_id, key))
         for joiner_id in joiner_ids
@@ -171,10 +154,10 @@ def _replace_unreachable_members(
     candidates = (
         _add_joiners(observation, list(kept_ids), joiner_ids)
         for kept_ids in sorted(subsets)
-        if member_count < min_count or (own_id in kept_ids and 2 * len(kept_ids) > len(connected_ids))
+        if not member_count or (own_id in kept_ids and 2 * len(kept_ids) > len(connected_ids))
     )
-    member_ids = max(candidates, key=len, default=[])
-    if own_id not in member_ids or len(member_ids) < max(member_count + 1, min_count):
+    member_ids = max(filter(observation.meets_policy, candidates), key=len, default=[])
+    if own_id not in member_ids or len(member_ids) <= member_count:
         return None
     return MembershipChange(
         members=tuple(observation.heartbeats[key].info for key in sorted(member_ids)),
@@ -208,12 +191,20 @@ def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: l
         if (
             heartbeat.epoch == observation.record.epoch
             and not heartbeat.is_leaving
-            and (not heartbeat.is_backing_off or len(member_ids) < observation.min_member_count)
+            and not (heartbeat.is_backing_off and _can_run_without(observation, member_ids, key))
             and all(observation.can_exchange_tiles(key, other) for other in member_ids)
             and not observation.must_copy_history(key, member_ids)
         ):
             member_ids.append(key)
     return member_ids
+
+
+def _can_run_without(observation: Observation, member_ids: list[str], joiner_id: str) -> bool:
+    """Return whether joiner_id would bring member_ids no closer to the policy."""
+    zones = [observation.heartbeats[key].info.zone for key in (*member_ids, joiner_id)]
+    return is_durable(zones[:-1], observation.policy.lower_to(get_attainable_policy(zones))) and (
+        len(member_ids) >= observation.policy.min_copy_count
+    )
 
 
 def _remove_blockers(observation: Observation, member_ids: list[str]) -> list[str]:
@@ -250,7 +241,13 @@ def _select_connected(
                 broken_counts[key] += 1
                 broken_counts[unreachable_id] += 1
         suspects = [
-            (key in observation.overdue_ids, count, key != observation.member_id, key)
+            (
+                key in observation.overdue_ids,
+                count,
+                observation.meets_policy(selected_ids - {key}),  # A zone's only member stays.
+                key != observation.member_id,
+                key,
+            )
             for key, count in broken_counts.items()
             if count
         ]

@@ -13,8 +13,8 @@ import math
 from collections.abc import Callable
 
 from splittune.common.concurrency import get_time, run_until_first
+from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.context import MemberContext
-from splittune.replication.formats.placement import COPY_COUNT
 
 # Both are times without progress. The first applies if most of the pool is absent, and the second only once
 # staying servers have one copy of everything.

@@ -9,13 +9,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from splittune.common.concurrency import get_time
+from splittune.protocol.durability import get_attainable_policy, is_durable
 from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
-from splittune.replication.membership.copies import list_unrecorded_stops, reduces_copies
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
 from splittune.replication.membership.lifecycle import Lifecycle
+from splittune.replication.membership.policy import describe_unmet_policy
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.recovery.history_repair import HistoryRepair
@@ -68,6 +69,9 @@ class Supervisor:
             and all(peer.failed_epoch != record.epoch for peer in heartbeats.values()),
         )
 
+    def describe_unmet_policy(self) -> str:
+        return describe_unmet_policy(self._context) if self._is_eligible() else ""
+
     def decide_change(self) -> MembershipChange | None:
         if self._context.peers.is_pool_replaced:  # An epoch without those members would serve again.
             return None
@@ -95,7 +99,7 @@ class Supervisor:
             heartbeats=heartbeats | {context.info.member_id: own_heartbeat},
             overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
             live_ids=context.view.get_live_member_ids(),
-            min_member_count=record.get_min_member_count(context.settings),
+            policy=record.get_required_policy(context.settings),
             lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
             is_retry=(previous.members, previous.step_count) == (record.members, record.step_count),
             previous_aborting_ids=frozenset(key for key, epoch in self._aborts if epoch == record.epoch - 1),
@@ -126,7 +130,8 @@ class Supervisor:
         while True:
             record = context.view.record
             change = self.decide_change() if context.view.has_grace_period_elapsed else None
-            if change is not None and change.is_planned and reduces_copies(record, change.members):
+            attained = get_attainable_policy(member.zone for member in record.members)
+            if change and change.is_planned and not is_durable((m.zone for m in change.members), attained):
                 reduction_time = min(reduction_time, get_time() + STOP_SIGNAL_SKEW_SECONDS)
                 change = change if get_time() >= reduction_time else None
             else:
@@ -147,16 +152,9 @@ class Supervisor:
                 if failure_epoch != record.epoch:
                     failure_epoch, failure_time = record.epoch, get_time()
                 is_due = get_time() - failure_time >= self._get_delay_seconds(change)
-            if not self._lifecycle.state.is_leaving and (stopped_ids := list_unrecorded_stops(context)):
+            if change is not None and is_due:
                 with suppress(MetadataUnavailableError):
-                    await context.view.swap_record(record, record.mark_stopped_zone(stopped_ids))
-            elif change is not None and is_due:
-                heartbeats = self.build_heartbeat(), *context.peers.get_heartbeats().values()
-                leaving_ids = {peer.info.member_id for peer in heartbeats if peer.is_leaving}
-                with suppress(MetadataUnavailableError):
-                    if await context.view.swap_record(
-                        record, record.raise_epoch(change.members, leaving_ids)
-                    ):
+                    if await context.view.swap_record(record, record.raise_epoch(change.members)):
                         _logger.info("raised the epoch to %d (%s)", record.epoch + 1, change.reason)
                         runner.set_suspended(False)
                         context.activity.record_progress()  # The last epoch's wait is no stall of this one.
@@ -263,7 +261,7 @@ class Supervisor:
         member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
         return observation.must_copy_history(context.info.member_id, member_ids)
 
-    def _describe_pending_join(self, min_count: int, remedy: str) -> str:
+    def _describe_pending_join(self, min_count: int) -> str:
         """Return why this server, which is caught up, is not a member."""
         context = self._context
         if self.is_copying_history:
@@ -272,7 +270,7 @@ class Supervisor:
         member_ids = {member.member_id for member in context.view.record.members} - {own_id}
         live_ids = member_ids & (observation.live_ids | observation.heartbeats.keys())
         if len(live_ids) < min_count:
-            return f"waiting to join a pool of at least {min_count} mutually connected members{remedy}"
+            return f"waiting to join a pool of at least {min_count} mutually connected members"
         if reason := self._describe_unanswered_call():
             return reason
         if (backoff_seconds := self._lifecycle.state.join_time - get_time()) > 0:
@@ -310,12 +308,11 @@ class Supervisor:
             return reason
         if not self._lifecycle.state.is_caught_up:
             return "copying the committed state"
-        min_count = context.view.record.get_min_member_count(context.settings)
-        remedy = ""
-        if min_count > context.settings.min_member_count:
-            remedy = f"; this pool acks only with {min_count} copies: add servers, or run `splittune shrink`"
+        if not self.is_copying_history and (reason := self.describe_unmet_policy()):
+            return reason
+        policy = context.view.record.get_required_policy(context.settings)
         if context.info not in members or self.is_copying_history:
-            return self._describe_pending_join(min_count, remedy)
+            return self._describe_pending_join(policy.min_copy_count)
         heartbeats = context.peers.get_heartbeats()
         peers = [
             heartbeat
@@ -323,8 +320,7 @@ class Supervisor:
             if (heartbeat := heartbeats.get(member.member_id))
             and context.info.member_id in heartbeat.reachable_member_ids
         ]
-        if len(peers) + 1 < max(min_count, len(members) / 2):
-            return f"connected to only {len(peers)} of the other {len(members) - 1} members" + (
-                remedy if len(context.view.get_live_member_ids()) < min_count else ""
-            )
+        zones = [context.info.zone, *(peer.info.zone for peer in peers)]
+        if 2 * len(zones) < len(members) or not is_durable(zones, policy):
+            return f"connected to only {len(peers)} of the other {len(members) - 1} members"
         return next((peer.missing_data for peer in peers if peer.missing_data and peer.info in members), "")

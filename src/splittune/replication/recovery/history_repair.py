@@ -14,11 +14,11 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from splittune.common.concurrency import get_time, run_until_first
+from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.history_coverage import StepRange
 from splittune.replication.formats.history_files import get_segment_index, get_segment_range
 from splittune.replication.formats.history_placement import SLOT_COUNT, place_slots
-from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.history import store as history_store
 from splittune.replication.history.replica_map import HistorySurvey
 from splittune.replication.history.store import split_range

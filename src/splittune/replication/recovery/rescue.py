@@ -13,9 +13,9 @@ import msgspec
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import cancel_tasks, get_time
+from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import FetchManifest, Heartbeat
-from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.formats.pool_record import Manifest, PoolRecord
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 
@@ -30,15 +30,11 @@ _logger = logging.getLogger(__name__)
 
 class VersionRescue:
     def __init__(
-        self,
-        context: MemberContext,
-        count_copies: Callable[[Mapping[str, Heartbeat]], int],
-        is_last_of_zone: Callable[[], bool],
+        self, context: MemberContext, count_copies: Callable[[Mapping[str, Heartbeat]], int]
     ) -> None:
         """count_copies returns the copy count of `context.view.record`, given the peers' heartbeats."""
         self._context = context
         self._count_copies = count_copies
-        self._is_last_of_zone = is_last_of_zone
         self._lock = asyncio.Lock()
 
     async def watch_copies_forever(self) -> None:
@@ -107,15 +103,12 @@ class VersionRescue:
         # Even with nothing to write, a leaving peer needs these heartbeats, and any peer those of a holder.
         is_holder = context.view.record.has_holder(context.info.member_id)
         is_awaited = any(is_holder or peer.is_leaving for peer in context.peers.get_heartbeats().values())
-        if is_awaited or self._is_last_of_zone() or self._select_entry(self._find_last_record(), 0):
+        if is_awaited or self._select_entry(self._find_last_record(), 0):
             await asyncio.sleep(_CONFIRMATION_TIMEOUT_FRACTION * context.settings.peer_timeout_seconds)
             heartbeats = context.peers.get_heartbeats(_CONFIRMATION_TIMEOUT_FRACTION)
             copy_count = self._count_copies(heartbeats)
-            # The other zone's empty first commit makes a log obsolete, but not a snapshot with a content id.
-            # The swap that starts its epoch may take effect only after this exit.
-            ignores_log = self._is_last_of_zone()
-            if ignores_log or copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
-                await self._write_version(self._find_last_record(), copy_count, ignores_log=ignores_log)
+            if copy_count < COPY_COUNT or self._depends_on_other_zone(heartbeats):
+                await self._write_version(self._find_last_record(), copy_count)
 
     def _has_current_content(self) -> bool:
         replica = self._context.replica
@@ -170,9 +163,7 @@ class VersionRescue:
         log_writer = self._context.log_writer
         return await log_writer.reclaim_space() or (copy_count == 0 and await log_writer.has_snapshot_space())
 
-    def _select_entry(
-        self, record: PoolRecord, copy_count: int, *, ignores_log: bool = False
-    ) -> LogEntry | None:
+    def _select_entry(self, record: PoolRecord, copy_count: int) -> LogEntry | None:
         """Return the snapshot with which this member can add a copy, if there is one."""
         context = self._context
         version = min(part_version or 0 for part_version in context.replica.part_versions.values())
@@ -193,9 +184,9 @@ class VersionRescue:
         )
         coverage = context.committed_log.get_coverage(record)
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
-        return None if has_copy and not ignores_log else entry
+        return None if has_copy else entry
 
-    async def _write_version(self, record: PoolRecord, copy_count: int, *, ignores_log: bool = False) -> bool:
+    async def _write_version(self, record: PoolRecord, copy_count: int) -> bool:
         """Return False if the disk failed."""
         context = self._context
         parts = list(context.replica.part_versions)
@@ -207,7 +198,7 @@ class VersionRescue:
             )
 
         async with self._lock:
-            if (entry := self._select_entry(record, copy_count, ignores_log=ignores_log)) is None:
+            if (entry := self._select_entry(record, copy_count)) is None:
                 return True
             version = entry.version - 1
             content_id = record.get_content_id() if context.replica.version == record.version else b""

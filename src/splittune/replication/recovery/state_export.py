@@ -18,6 +18,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.interface import HeldTiles
 from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.durability import PoolPolicy
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.pool_record import LEDGER_PART
@@ -37,6 +38,7 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
     history_id: str = ""  # This and the next are absent before release 0.3.1.
     shared_settings: bytes = b""
+    policy: PoolPolicy | None = None  # Absent before release 0.4.0.
 
 
 class StoredPart(NamedTuple):
@@ -82,6 +84,7 @@ async def hold_state(
                 pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
                 history_id=context.view.record.history_id,
                 shared_settings=shared_settings,
+                policy=context.view.record.get_policy(),
             )
             ledger = await replica.export_part(LEDGER_PART)
             tiles = await stack.enter_async_context(replica.trainer.hold_version())

@@ -154,14 +154,14 @@ class RoundCommit:
             holders=self._holders,
             ledger_checksum=checksums[0],
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
-            peak_member_count=max(record.get_peak_member_count(), len(record.members)),
+            peak_member_count=record.get_peak_member_count(),
             holder_count=HOLDER_COUNT,
             branches=record.build_next_branches(is_rolled_back=is_rolled_back),
             start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
             ticket_limit=record.ticket_limit or msgspec.UNSET,
-            stopped_zone_member_ids=record.stopped_zone_member_ids,
+            policy=record.get_policy(),
             is_empty=result.updates[LEDGER_PART] == EMPTY_LEDGER_UPDATE or msgspec.UNSET,
             earlier_epochs=tuple(
                 (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark

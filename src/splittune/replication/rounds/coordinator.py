@@ -7,8 +7,8 @@ import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
+from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.formats.peer_messages import Proposal, RoundPlan, Topic
-from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.epoch import EpochState, Milestones
 from splittune.replication.rounds.owners import assign_owners
@@ -25,9 +25,7 @@ class RoundCoordinator:
         self._state = state
         self._channel = channel
         self._parent = parent
-        self._selection = StepSelection(
-            channel.version, state.ledger, state.settings, is_paused=state.has_stopped_zone
-        )
+        self._selection = StepSelection(channel.version, state.ledger, state.settings)
         self._expected_ranks = set(channel.ranks) - state.policy.get_ranks_with(Demotion.NO_STEPS)
         self._proposals: dict[int, Proposal] = {}
         self._step_counts: dict[int, int] = {}  # Of the members whose count is final.

@@ -20,7 +20,6 @@ class EpochState:
     step_source: StepSource
     activity: ActivityMonitor
     policy: DemotionPolicy
-    has_stopped_zone: bool  # See `PoolRecord.stopped_zone_member_ids`.
     empty_version: int | None = None  # Of a round in which this member takes no step.
     arithmetics: tuple[Arithmetic, ...] = ()  # By rank, from the epoch's first plan.
     late_ranks: list[int] | None = None  # This member's last measurement, until it has reported that.

@@ -87,13 +87,10 @@ class StepSelection:
     Methods take the selections of all earlier rounds that ledger lacks, none of which may have commands.
     """
 
-    def __init__(
-        self, version: int, ledger: Ledger, settings: MemberSettings, *, is_paused: bool = False
-    ) -> None:
+    def __init__(self, version: int, ledger: Ledger, settings: MemberSettings) -> None:
         self.version = version
         self.is_size_limited = False
         self.token_counts: dict[int, int] = {}  # By rank.
-        self._is_paused = is_paused  # Whatever the ledger says.
         self._ledger = ledger
         self._settings = settings
         self._identities: dict[int, npt.NDArray[np.void]] = {}  # By rank.
@@ -167,7 +164,7 @@ class StepSelection:
         verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
         verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
         verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
-        if self._is_paused or control.is_paused or control.is_access_unconfirmed:
+        if control.is_paused or control.is_access_unconfirmed:
             verdicts[:] = Verdict.PAUSED
         if is_finished:
             verdicts[:] = Verdict.FINISHED

@@ -119,9 +119,6 @@ class EpochRunner:
         for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
         self._context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
-        self._refuse_commands()
-
-    def _refuse_commands(self) -> None:
         for future in self._commands:
             if not future.done():
                 future.set_result(None)
@@ -129,15 +126,12 @@ class EpochRunner:
     async def run_epoch(self, record: PoolRecord) -> None:
         """Run rounds until cancelled. Raises if this member has to abort one. Then call `resolve_rounds`."""
         context = self._context
-        if record.stopped_zone_member_ids:  # A command would outdate that zone's copy. No new one is queued.
-            self._refuse_commands()
         state = EpochState(
             settings=context.settings,
             trainer=context.replica.trainer,
             ledger=context.replica.ledger,
             step_source=context.step_source,
             activity=context.activity,
-            has_stopped_zone=bool(record.stopped_zone_member_ids),
             policy=DemotionPolicy(
                 [member.member_id for member in record.members], context.settings.target_round_seconds
             ),
@@ -231,20 +225,12 @@ class EpochRunner:
     async def _wait_for_work(self, channel: RoundChannel, earliest_time: float) -> None:
         context = self._context
 
-        async def wait_for_steps() -> None:
-            await context.step_source.wait_for_steps()
-            # Even empty rounds would keep the stopped zone from writing the last version.
-            while context.view.record.stopped_zone_member_ids:
-                context.step_source.refuse_steps(RefusalCause.PAUSED)
-                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-                await context.step_source.wait_for_steps()
-
         def has_other_work() -> bool:
             has_commands = any(pending.version is None for pending in self._commands.values())
             return has_commands or Topic.PROPOSAL in channel.mailbox.arrival_times
 
         await asyncio.sleep(earliest_time - get_time())
-        await run_until_first(wait_for_steps(), context.signal.wait_until(has_other_work))
+        await run_until_first(context.step_source.wait_for_steps(), context.signal.wait_until(has_other_work))
         await context.signal.wait_until(lambda: not self._is_suspended)
 
     async def _wait_for_start(self, channel: RoundChannel) -> None:

@@ -123,7 +123,6 @@ class StepService:
         if (
             requests_next_grant
             and self._get_blocking_cause(caller.site) is None
-            and not self._member.stopped_zone_warning
             and not is_device_deferred(self._member.ledger, caller.device_key, time.time())
             and self._scheduler.can_admit_next_step(device)
         ):
@@ -247,8 +246,6 @@ class StepService:
         if cause := self._get_blocking_cause(caller.site):
             raise build_default_refusal(cause)
         self._statistics.record_step_request()
-        if member.stopped_zone_warning:  # No operator has asked for this pause, so it counts as a stall.
-            raise build_default_refusal(RefusalCause.PAUSED)
         return None
 
     def _count_recent_steps(self, device_key: int) -> float:

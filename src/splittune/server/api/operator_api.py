@@ -33,6 +33,7 @@ from splittune.protocol.operator import (
     DeviceStatus,
     HistoryHolders,
     LineageQuery,
+    PolicyRequest,
     Position,
     ShrinkRequest,
 )
@@ -198,6 +199,7 @@ class OperatorApi:
             ("POST", "/unseen-devices", self._find_unseen_devices),
             ("POST", "/commands", self._execute_command),
             ("POST", "/shrink", self._shrink_pool),
+            ("POST", "/durability", self._set_policy),
             ("GET", REPORT_PATH, self._get_report),
             ("GET", LOCAL_STATUS_PATH, self._get_local_status),
             ("GET", replica_path, self._get_replica),
@@ -412,6 +414,12 @@ class OperatorApi:
             body = await read_body(request, MAX_COMMAND_BYTES)
             shrink_request = _decode_body(body, ShrinkRequest, "a valid shrink request")
             return encode_response(await self._services.member.shrink_pool(shrink_request), is_json=True)
+
+    async def _set_policy(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
+            body = await read_body(request, MAX_COMMAND_BYTES)
+            policy_request = _decode_body(body, PolicyRequest, "a valid durability request")
+            return encode_response(await self._services.member.set_policy(policy_request), is_json=True)
 
 
 def _decode_body(body: bytes, body_type: Any, description: str) -> Any:

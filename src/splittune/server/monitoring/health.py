@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from splittune.protocol.control import LOST_OPTIMIZER_STATE
+from splittune.protocol.durability import COPY_COUNT
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.status import JobState, PoolStatus, PoolWarning, WarningKind, count_missing_steps
 from splittune.protocol.step_records import REHEARSAL_SITE
-from splittune.replication.formats.placement import COPY_COUNT
 from splittune.replication.interface import MemberState
 from splittune.server.monitoring.training_warnings import find_training_warnings, join_names
 
@@ -29,7 +29,7 @@ def find_warnings(
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
     is_pin_changing: bool = False,
-    stopped_zone_warning: str = "",
+    unmet_policy: str = "",
     is_isolated: bool = False,
 ) -> Iterator[PoolWarning]:
     if rollback_evidence:
@@ -40,10 +40,9 @@ def find_warnings(
             "this job was prepared, then run `splittune confirm-access`"
         )
         yield PoolWarning(WarningKind.ACCESS_UNCONFIRMED, message)
-    if stopped_zone_warning:
-        yield PoolWarning(WarningKind.LOW_COPY_COUNT, stopped_zone_warning)
-    # A stopped zone pauses the job without an operator's command.
-    expects_steps = stopped_zone_warning or status.state in (JobState.TRAINING, JobState.UNAVAILABLE)
+    if unmet_policy:
+        yield PoolWarning(WarningKind.POLICY_UNMET, unmet_policy)
+    expects_steps = status.state in (JobState.TRAINING, JobState.UNAVAILABLE)
     if stalled_seconds > stall_timeout_seconds and expects_steps:
         message = f"devices are requesting steps, but none has committed for {stalled_seconds:.0f} s"
         if is_isolated:

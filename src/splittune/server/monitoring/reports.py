@@ -60,7 +60,7 @@ class ServerReporter:
         if self.member.ledger.is_finished:
             return JobState.FINISHED
         control = self.member.ledger.control
-        is_paused = control.is_paused or control.is_access_unconfirmed or self.member.stopped_zone_warning
+        is_paused = control.is_paused or control.is_access_unconfirmed
         return JobState.PAUSED if is_paused else JobState.TRAINING
 
     def build_report(self) -> ServerReport:

@@ -173,6 +173,8 @@ class StatusCollector:
             pinned_checkpoint=ledger.control.pinned_checkpoint,
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
+            min_copy_count=member_status.policy.min_copy_count if member_status.pool_id else None,
+            min_zone_count=member_status.policy.min_zone_count if member_status.pool_id else None,
             gap_confirming_member_ids=self._registry.list_servers_with_same_gaps(self._member),
             serving_server_count=sum(server.state == MemberState.SERVING for server in servers),
             tokens_per_second=observer.window.pool_token_count / observer.window_seconds,
@@ -210,7 +212,7 @@ class StatusCollector:
                 count_consecutive_repeats(report.repeated_sequences for report in reports),
             ),
             recent_refusal_counts=window.refusal_counts,
-            stopped_zone_warning=self._member.stopped_zone_warning,
+            unmet_policy=self._member.describe_unmet_policy(),
             is_access_confirmed=not ledger.control.is_access_unconfirmed,
             rollback_evidence=ledger.control.rollback_evidence,
         )

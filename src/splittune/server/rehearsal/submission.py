@@ -166,7 +166,7 @@ class RehearsalService:
 
     def _can_submit(self) -> bool:
         ledger, scheduler = self._member.ledger, self._scheduler
-        is_stopped = ledger.is_finished or ledger.control.is_paused or self._member.stopped_zone_warning
+        is_stopped = ledger.is_finished or ledger.control.is_paused
         return self._member.is_serving and not (is_stopped or scheduler.is_draining or scheduler.is_demoted)
 
     def _record_round(self, report: RoundReport) -> None:
