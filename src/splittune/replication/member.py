@@ -52,7 +52,7 @@ from splittune.replication.ports import (
     Network,
 )
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
-from splittune.replication.recovery.rescue import VersionRescue
+from splittune.replication.recovery.rescue import SnapshotWriter
 from splittune.replication.recovery.roll_forward import roll_record_forward
 from splittune.replication.recovery.startup import (
     check_member_id_unused,
@@ -131,7 +131,7 @@ class Member:
         self._metadata = metadata
         self._shared_settings = b""
         self._is_start_recorded = False
-        self._rescue = VersionRescue(self._context, self._count_copies)
+        self._snapshot_writer = SnapshotWriter(self._context, self._count_copies)
         self._transfer = StateTransfer(self._context)
         self._runner = EpochRunner(self._context, self._transfer)
         self._lifecycle = Lifecycle(self._context, self._runner, self._transfer, rng)
@@ -190,14 +190,14 @@ class Member:
         hang_detection = asyncio.create_task(self._context.disk.detect_hangs())
         try:
             await run_until_first(self._run_tasks(check_settings), self._hand_over_copies())
-            await self._secure_version()
+            await self._persist_version()
             if not self._is_holder():
                 with suppress(MetadataUnavailableError):
                     await self._context.view.deregister_member()
         except PoolMismatchError as error:
             if isinstance(error, LostCommitError):
                 await self._report_lost_commit(error)
-            await self._secure_version()
+            await self._persist_version()
             raise
         finally:
             self._lifecycle.stop()
@@ -408,14 +408,16 @@ class Member:
                 self._context.log, self._context.committed_log, lambda: self._context.view.record
             ),
             self._monitor_disk(),
-            self._rescue.watch_copies_forever(),
+            self._snapshot_writer.watch_copies_forever(),
             self._lifecycle.follow_pool(self._supervisor.update_availability),
         )
 
-    async def _secure_version(self) -> None:
+    async def _persist_version(self) -> None:
         """Heartbeats continue meanwhile, so that servers which stop together confirm each other's copies."""
         self._lifecycle.stop()
-        await run_until_first(self._rescue.secure_version(), self._supervisor.send_heartbeats_forever())
+        await run_until_first(
+            self._snapshot_writer.persist_version(), self._supervisor.send_heartbeats_forever()
+        )
 
     async def _monitor_disk(self) -> None:
         context = self._context
@@ -549,18 +551,18 @@ class Member:
         await wait_until_history_checked(context, timeout_seconds)
         await self._wait_until_released(timeout_seconds + STOP_SIGNAL_SKEW_SECONDS)
         # A server that starts during this wait then receives the history too.
-        await self._rescue.wait_for_durable_copy(pool_stop_time)
+        await self._snapshot_writer.wait_for_durable_copy(pool_stop_time)
         await hand_over_history(
             context,
             self.history_repair.settled_server_count,
             lambda: context.disk.is_readable and self._supervisor.has_pinned_checkpoint(),
         )
-        if self.ledger.version:  # `VersionRescue` needs the version that was committed without this member.
+        if self.ledger.version:  # `SnapshotWriter` needs the version that was committed without this member.
             await context.signal.wait_until(
                 lambda: context.replica.version == context.view.record.version,
                 context.settings.peer_timeout_seconds,
             )
-        await self._rescue.wait_for_durable_copy(pool_stop_time)
+        await self._snapshot_writer.wait_for_durable_copy(pool_stop_time)
 
     async def _wait_until_released(self, timeout_seconds: float) -> None:
         """Return once the pool no longer needs this member, or cannot continue without it."""

@@ -8,7 +8,7 @@ import pytest
 from splittune.replication.formats.pool_record import POOL_KEY, decode_record, encode_record
 from splittune.replication.formats.round_log import parse_entry_names
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.replication.recovery.rescue import VersionRescue
+from splittune.replication.recovery.rescue import SnapshotWriter
 from tests.simulation.history.test_history_handover import stop_servers
 from tests.simulation.membership.test_planned_stops import create_pool
 from tests.simulation.ports import SimulatedMetadata
@@ -76,11 +76,11 @@ def test_stop_of_a_zone_counts_if_an_epoch_with_its_members_starts_after_its_exi
 @pytest.mark.parametrize("server_count", [4, 5, 6])
 def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(monkeypatch, server_count):
     simulation, early_names, late_names = create_pool(server_count, has_zones=True)
-    secure_version, exiting_names = VersionRescue.secure_version, set()
+    persist_version, exiting_names = SnapshotWriter.persist_version, set()
 
-    async def secure_version_slowly(rescue):
+    async def persist_version_slowly(rescue):
         exiting_names.add(rescue._context.info.member_id)
-        await secure_version(rescue)
+        await persist_version(rescue)
         await asyncio.sleep(10)  # The write of a large model.
 
     async def stop_during_pause():
@@ -90,7 +90,7 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
     @run_after_warm_up(simulation)
     async def delay_commit():
         with monkeypatch.context() as patch:
-            patch.setattr(VersionRescue, "secure_version", secure_version_slowly)
+            patch.setattr(SnapshotWriter, "persist_version", persist_version_slowly)
             stop = asyncio.create_task(stop_during_pause())
             await pause_store(
                 simulation,

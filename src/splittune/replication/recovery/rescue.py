@@ -28,7 +28,7 @@ _CONFIRMATION_TIMEOUT_FRACTION = 0.4  # Of the peer timeout: two heartbeat inter
 _logger = logging.getLogger(__name__)
 
 
-class VersionRescue:
+class SnapshotWriter:
     def __init__(
         self, context: MemberContext, count_copies: Callable[[Mapping[str, Heartbeat]], int]
     ) -> None:
@@ -94,7 +94,7 @@ class VersionRescue:
             has_failed = not await self._write_version(record, 0)  # Whatever the estimate of the free space.
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS if has_failed else _POLL_INTERVAL_SECONDS)
 
-    async def secure_version(self) -> None:
+    async def persist_version(self) -> None:
         """Apply the rule before an exit. Only heartbeats that arrive after the call confirm a copy.
 
         It also applies if the remaining holders are fewer or in one zone, since they may be about to stop.

@@ -4,7 +4,7 @@ One round and one snapshot are written at a time. A disk that falls behind skips
 
 A log has spare space while a copy of the whole state fits on the disk, and beside the log in SPARE_LOG_BYTES.
 Without that, it has at most two snapshots, including a partial one, and one round more than max_round_count.
-Only `VersionRescue` and the replacement of damaged entries add to that (journal/0360, 0450).
+Only `SnapshotWriter` and the replacement of damaged entries add to that (journal/0360, 0450).
 """
 
 import errno
@@ -215,7 +215,7 @@ class LogWriter:
             self._snapshot = None
 
     async def _reuse_snapshot(self, entry: LogEntry, *, allows_link: bool) -> bool:
-        """Return whether a snapshot of `VersionRescue` now serves as entry, which then takes no space."""
+        """Return whether a snapshot of `SnapshotWriter` now serves as entry, which then takes no space."""
         source = self._committed_log.find_whole_snapshot(self._get_record(), entry.version)
         if source is None or source == entry or not allows_link or entry in self._committed_log.open_entries:
             return source == entry
