@@ -31,7 +31,7 @@ def pack_indexes(indexes: Iterable[int]) -> bytes:
     return np.packbits(np.bincount(np.fromiter(indexes, np.intp)) > 0).tobytes()
 
 
-class HistorySurvey:
+class HistoryReplicaMap:
     """Divides steps 1 to step_count into ranges that each server holds either fully or not at all.
 
     A range lies within one segment. The arrays have one element for each range.
@@ -122,10 +122,10 @@ class HistorySurvey:
         is_in_share: _Mask = has_slot[self._segments % SLOT_COUNT] | (self._segments >= self.open_segment)
         return is_in_share
 
-    def find_endangered_ranges(self, after_step_count: int, *, includes_missing: bool) -> _Mask:
+    def find_under_replicated_ranges(self, after_step_count: int, *, includes_missing: bool) -> _Mask:
         """Return the ranges after after_step_count that have too few copies, or have them in one zone."""
-        is_endangered: _Mask = self._lacks_copies & (self._last_numbers > after_step_count)
-        return is_endangered & (self._is_available | includes_missing)
+        is_under_replicated: _Mask = self._lacks_copies & (self._last_numbers > after_step_count)
+        return is_under_replicated & (self._is_available | includes_missing)
 
     def lacks_any(self, info: MemberInfo, is_selected: _Mask, *, includes_missing: bool = False) -> bool:
         return bool((is_selected & ~self._is_held[info] & (self._is_available | includes_missing)).any())

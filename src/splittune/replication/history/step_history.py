@@ -30,7 +30,7 @@ from splittune.replication.formats.peer_messages import (
 )
 from splittune.replication.formats.pool_record import DivergedStepsError
 from splittune.replication.history import store as history_store
-from splittune.replication.history.replica_map import HistoryInventory, HistorySurvey, pack_indexes
+from splittune.replication.history.replica_map import HistoryInventory, HistoryReplicaMap, pack_indexes
 from splittune.replication.history.store import HistoryStore, split_range
 from splittune.replication.interface import MemberInfo, PoolUnavailableError
 from splittune.replication.state.ledger import Ledger
@@ -58,7 +58,7 @@ class StepHistory:
         self.is_verified = asyncio.Event()
         self.needs_backfill = asyncio.Event()
         self.flushed_step_count = 0
-        self.survey: HistorySurvey | None = None  # A recent one, which tells reads whom to ask first.
+        self.survey: HistoryReplicaMap | None = None  # A recent one, which tells reads whom to ask first.
         self.withdrawn_segments: Collection[int] = ()  # This server may be about to delete them.
         self.is_leaving = False  # If so, no other server may rely on this disk's copies.
         self.segments_to_verify: asyncio.Queue[int] = asyncio.Queue(256)
@@ -240,7 +240,7 @@ class StepHistory:
                         break
         return steps
 
-    async def survey_copies(self, segments_by_id: dict[str, list[int]] | None = None) -> HistorySurvey:
+    async def survey_copies(self, segments_by_id: dict[str, list[int]] | None = None) -> HistoryReplicaMap:
         """Ask every reachable server what it holds, and some to confirm the segments of segments_by_id."""
 
         async def fetch_inventory(peer: MemberInfo) -> HistoryInventory | None:
@@ -252,7 +252,7 @@ class StepHistory:
         peers = [heartbeat.info for heartbeat in self._peers.get_heartbeats().values()]
         answers = zip(peers, await run_all(map(fetch_inventory, peers)), strict=True)
         inventories = {peer: inventory for peer, inventory in answers if inventory}
-        return HistorySurvey(inventories | {self._info: self.build_inventory(())}, step_count)
+        return HistoryReplicaMap(inventories | {self._info: self.build_inventory(())}, step_count)
 
     def build_inventory(self, segments_to_confirm: Collection[int]) -> HistoryInventory:
         """Confirm the given segments that this server has reread and is not about to delete.

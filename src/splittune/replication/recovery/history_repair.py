@@ -20,7 +20,7 @@ from splittune.replication.formats.history_coverage import StepRange
 from splittune.replication.formats.history_files import get_segment_index, get_segment_range
 from splittune.replication.formats.history_placement import SLOT_COUNT, place_slots
 from splittune.replication.history import store as history_store
-from splittune.replication.history.replica_map import HistorySurvey
+from splittune.replication.history.replica_map import HistoryReplicaMap
 from splittune.replication.history.store import split_range
 from splittune.replication.interface import MemberInfo
 
@@ -94,7 +94,7 @@ class HistoryRepair:
 
     @property
     def copy_count(self) -> int | None:
-        """See `HistorySurvey.copy_count`. None unless a survey was needed."""
+        """See `HistoryReplicaMap.copy_count`. None unless a survey was needed."""
         return self._assessment.copy_count if self._assessment else None
 
     @property
@@ -195,8 +195,10 @@ class HistoryRepair:
         is_in_share = survey.find_share(context.info, placement)
         # A peer that has not answered may hold the steps that seem to be missing.
         is_incomplete = not survey.inventories.keys() >= set(peers)
-        is_endangered = survey.find_endangered_ranges(store.member_step_count, includes_missing=is_incomplete)
-        is_endangered &= not is_member
+        is_under_replicated = survey.find_under_replicated_ranges(
+            store.member_step_count, includes_missing=is_incomplete
+        )
+        is_under_replicated &= not is_member
         if is_checked and not is_incomplete and not survey.lacks_any(context.info, is_in_share):
             self._has_copied_share = True
         redundant_segments = survey.list_redundant_segments(
@@ -207,12 +209,12 @@ class HistoryRepair:
             peers=frozenset(peers),
             missing_ranges=survey.find_missing_ranges() if is_checked else None,
             copy_count=survey.copy_count,
-            must_copy=survey.lacks_any(context.info, is_endangered, includes_missing=is_incomplete),
-            segments_to_copy=survey.list_segments_to_copy(context.info, is_in_share, is_endangered),
+            must_copy=survey.lacks_any(context.info, is_under_replicated, includes_missing=is_incomplete),
+            segments_to_copy=survey.list_segments_to_copy(context.info, is_in_share, is_under_replicated),
             segments_to_delete=[segment for segment in redundant_segments if segment in store.kept_segments],
         )
 
-    async def _survey_and_delete(self, placement: list[list[str]]) -> HistorySurvey:
+    async def _survey_and_delete(self, placement: list[list[str]]) -> HistoryReplicaMap:
         history, info = self._history, self._context.info
         segments = self._assessment.segments_to_delete if self._assessment else []
         segments_by_id = defaultdict(list)
