@@ -59,7 +59,7 @@ def test_slow_commits_do_not_delay_the_exchange(monkeypatch, is_large_back, expe
         await asyncio.sleep(1)
         for process in simulation.processes.values():
             assert len(process.attempts) == expected_round_count
-            assert all(attempt.milestones.is_staged.is_set() for attempt in process.attempts)
+            assert all(attempt.events.is_staged.is_set() for attempt in process.attempts)
         for disk in simulation.disks.values():
             disk.latency_seconds = 0.01
 

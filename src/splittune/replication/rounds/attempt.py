@@ -30,7 +30,7 @@ from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, StateDigestError
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.coordinator import RoundCoordinator
-from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.plan import Verdict, build_ledger_update, encode_identities, group_steps
 from splittune.replication.rounds.stragglers import find_late_ranks
 
@@ -51,13 +51,13 @@ class RoundAttempt:
         self,
         state: EpochState,
         channel: RoundChannel,
-        parent: Milestones,
+        parent: RoundEvents,
         take_commands: Callable[[], list[Command]],
         computation: Computation | None = None,
     ) -> None:
         """computation is a finished one of an aborted attempt on the same weights, which replaces a take."""
         self.channel = channel
-        self.milestones = Milestones()
+        self.events = RoundEvents()
         # The steps that this attempt must answer or return.
         self.verdicts: dict[PendingStep, int | None] = dict.fromkeys(computation.steps if computation else ())
         self.computation = computation
@@ -102,7 +102,7 @@ class RoundAttempt:
         if update.sessions and arithmetics != recorded_arithmetics:
             update = msgspec.structs.replace(update, arithmetics=arithmetics)
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
-        await self.milestones.is_staged.wait()
+        await self.events.is_staged.wait()
         self.phase_end_times["reduce"] = get_time()
         late_ranks = find_late_ranks(channel.mailbox.arrival_times, state.settings.target_round_seconds)
         state.late_ranks = sorted(late_ranks)
@@ -146,7 +146,7 @@ class RoundAttempt:
         plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
         state.arithmetics = state.arithmetics or plan.arithmetics
         state.policy.add_round(plan.late_ranks, plan.hold_round_count)
-        self.milestones.has_commands = bool(plan.commands)
+        self.events.has_commands = bool(plan.commands)
         if channel.rank not in plan.step_counts:
             await self._discard_computation()
             self.return_steps(self.verdicts)
@@ -265,11 +265,11 @@ class RoundAttempt:
                 index = message.tile_index
             self._state.trainer.stage_update(channel.version, index, update)
             self.updates[index] = update
-            self.milestones.has_update.set()
+            self.events.has_update.set()
             if len(self.updates) % _TILES_PER_YIELD == 0:  # Updates that have arrived are received at once.
                 await asyncio.sleep(0)
         await self._parent.is_staged.wait()
-        self.milestones.is_staged.set()
+        self.events.is_staged.set()
 
     async def _encode_scores(self, digest: bytes) -> bytes:
         groups, channel = [], self.channel

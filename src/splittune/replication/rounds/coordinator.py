@@ -10,7 +10,7 @@ from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.formats.peer_messages import Proposal, RoundPlan, Topic
 from splittune.replication.rounds.channel import RoundChannel
-from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.owners import assign_owners
 from splittune.replication.rounds.plan import StepSelection, estimate_length_ratio
 from splittune.replication.rounds.stragglers import Demotion, select_majority
@@ -21,7 +21,7 @@ _GRACE_FRACTION = 0.2  # Of a round's duration: how long it waits for a minority
 
 
 class RoundCoordinator:
-    def __init__(self, state: EpochState, channel: RoundChannel, parent: Milestones) -> None:
+    def __init__(self, state: EpochState, channel: RoundChannel, parent: RoundEvents) -> None:
         self._state = state
         self._channel = channel
         self._parent = parent

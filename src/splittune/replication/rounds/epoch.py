@@ -26,7 +26,7 @@ class EpochState:
     selections: list[StepSelection] = field(default_factory=list)  # Of the rounds that it last coordinated.
 
 
-class Milestones:
+class RoundEvents:
     """The points of a round for which the next round waits. They hold no reference to the round."""
 
     def __init__(self, *, is_complete: bool = False) -> None:

@@ -24,7 +24,7 @@ from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit
 from splittune.replication.rounds.computation import Computation
-from splittune.replication.rounds.epoch import EpochState, Milestones
+from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
 from splittune.replication.rounds.plan import Verdict
 from splittune.replication.rounds.stragglers import EXTENDED_HOLD_ROUND_COUNT, Demotion, DemotionPolicy
@@ -189,7 +189,7 @@ class EpochRunner:
 
     async def _open_rounds(self, record: PoolRecord, state: EpochState) -> None:
         context, rank = self._context, record.members.index(self._context.info)
-        parent, version, earliest_time, omission_count = Milestones(is_complete=True), record.version, 0.0, 0
+        parent, version, earliest_time, omission_count = RoundEvents(is_complete=True), record.version, 0.0, 0
         max_round_count = get_max_open_round_count(sum(context.replica.trainer.tile_sizes))
         while True:
             version += 1
@@ -219,7 +219,7 @@ class EpochRunner:
                 # Behind a load balancer it still gets steps, and a round would wait for their gradients.
                 context.step_source.refuse_steps(RefusalCause.UNAVAILABLE)
                 state.empty_version = version + 1
-            parent = attempt.milestones
+            parent = attempt.events
             del attempt, channel  # An idle pool would retain the round's uploads and tiles.
 
     async def _wait_for_work(self, channel: RoundChannel, earliest_time: float) -> None:
@@ -305,7 +305,7 @@ class EpochRunner:
         context, attempt = self._context, open_round.attempt
         ledger, version = context.replica.ledger, attempt.channel.version
         self.logged_epoch = open_round.epoch
-        attempt.milestones.is_applied.set()
+        attempt.events.is_applied.set()
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         # If `roll_forward` committed the round without all copies, the next round answers its steps.
         for step, verdict in () if context.view.record.lacks_copies else attempt.verdicts.items():
