@@ -16,9 +16,9 @@ from splittune.protocol.control import (
     normalize_control,
 )
 from splittune.protocol.identifiers import derive_device_key
-from splittune.replication.rounds.plan import Verdict
+from splittune.replication.rounds.plan import AdmissionResult
 from splittune.replication.state.ledger import Ledger
-from tests.replication.rounds.test_plan import commit_round, create_step, get_verdicts
+from tests.replication.rounds.test_plan import commit_round, create_step, get_results
 
 
 def copy_ledger(ledger):
@@ -33,8 +33,11 @@ def test_queued_step_of_a_revoked_device_is_not_admitted():
 
     commit_round(ledger, commands=[SetRevoked(["stolen"])])
 
-    assert get_verdicts(ledger, steps)[0][0] != Verdict.ADMITTED
-    assert get_verdicts(copy_ledger(ledger), [], steps) == [[], [Verdict.REVOKED, Verdict.ADMITTED]]
+    assert get_results(ledger, steps)[0][0] != AdmissionResult.ADMITTED
+    assert get_results(copy_ledger(ledger), [], steps) == [
+        [],
+        [AdmissionResult.REVOKED, AdmissionResult.ADMITTED],
+    ]
 
 
 def test_queued_step_of_a_paused_site_is_not_admitted():
@@ -45,7 +48,9 @@ def test_queued_step_of_a_paused_site_is_not_admitted():
 
     commit_round(ledger, commands=[SetSiteLimit("north", 0.0), SetSiteLimit("south", 1.0)])
 
-    assert get_verdicts(ledger, steps) == [[Verdict.PAUSED, Verdict.ADMITTED, Verdict.ADMITTED]]
+    assert get_results(ledger, steps) == [
+        [AdmissionResult.PAUSED, AdmissionResult.ADMITTED, AdmissionResult.ADMITTED]
+    ]
 
 
 def test_delayed_command_sets_only_values_that_no_later_command_has_set():

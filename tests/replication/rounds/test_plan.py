@@ -8,8 +8,8 @@ from splittune.protocol.messages import RejectionCause, StepPayload
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.rounds.plan import (
+    AdmissionResult,
     StepSelection,
-    Verdict,
     build_ledger_update,
     encode_identities,
     group_steps,
@@ -35,10 +35,10 @@ def create_step(device_key, *, sequence=1, chain_hash=EMPTY_CHAIN_HASH, ticket_v
 
 def admit_steps(selection, steps_by_rank, earlier=()):
     proposals = {rank: encode_identities(steps) for rank, steps in steps_by_rank.items()}
-    return [list(verdicts) for verdicts in selection.admit_steps(proposals, earlier)]
+    return [list(results) for results in selection.admit_steps(proposals, earlier)]
 
 
-def get_verdicts(ledger, *proposals):
+def get_results(ledger, *proposals):
     return admit_steps(StepSelection(ledger.version + 1, ledger, SETTINGS), dict(enumerate(proposals)))
 
 
@@ -52,7 +52,7 @@ def test_duplicate_stale_and_out_of_order_steps_are_dropped():
     commit_round(ledger)
     commit_round(ledger)
 
-    verdicts = get_verdicts(
+    results = get_results(
         ledger,
         [create_step(1), create_step(2, sequence=2, ticket_version=2), create_step(3, ticket_version=3)],
         [],
@@ -60,25 +60,28 @@ def test_duplicate_stale_and_out_of_order_steps_are_dropped():
         [create_step(4, chain_hash=b"x" * 16, ticket_version=2)],
     )
 
-    assert verdicts == [
-        [Verdict.STALE, Verdict.OUT_OF_ORDER, Verdict.STALE],
+    assert results == [
+        [AdmissionResult.STALE, AdmissionResult.OUT_OF_ORDER, AdmissionResult.STALE],
         [],
-        [Verdict.ADMITTED, Verdict.DUPLICATE],
-        [Verdict.OUT_OF_ORDER],
+        [AdmissionResult.ADMITTED, AdmissionResult.DUPLICATE],
+        [AdmissionResult.OUT_OF_ORDER],
     ]
 
 
 def test_full_round_defers_steps_of_every_member_equally():
     proposals = [[create_step(key, token_count=50) for key in keys] for keys in ((1, 2), (3, 4))]
 
-    assert get_verdicts(Ledger("job", 1000), *proposals) == [[Verdict.ADMITTED, Verdict.DEFERRED]] * 2
+    assert (
+        get_results(Ledger("job", 1000), *proposals)
+        == [[AdmissionResult.ADMITTED, AdmissionResult.DEFERRED]] * 2
+    )
 
 
 def test_paused_job_admits_nothing():
     ledger = Ledger("job", 1000)
     commit_round(ledger, commands=[SetPaused(True)])
 
-    assert get_verdicts(ledger, [create_step(1)]) == [[Verdict.PAUSED]]
+    assert get_results(ledger, [create_step(1)]) == [[AdmissionResult.PAUSED]]
 
 
 def test_imported_ledger_distinguishes_next_retried_behind_and_diverged_requests():
@@ -106,9 +109,9 @@ def test_later_proposal_gets_what_earlier_ones_have_left():
     selection = StepSelection(1, Ledger("job", 1000), SETTINGS)
     admit_steps(selection, {2: [create_step(1, token_count=60)]})
 
-    verdicts = admit_steps(selection, {0: [create_step(key, token_count=60) for key in (1, 2, 3)]})
+    results = admit_steps(selection, {0: [create_step(key, token_count=60) for key in (1, 2, 3)]})
 
-    assert verdicts == [[Verdict.DUPLICATE, Verdict.ADMITTED, Verdict.DEFERRED]]
+    assert results == [[AdmissionResult.DUPLICATE, AdmissionResult.ADMITTED, AdmissionResult.DEFERRED]]
     assert selection.is_size_limited
 
 
@@ -118,10 +121,10 @@ def test_open_round_excludes_only_the_devices_of_its_final_steps():
     admit_steps(parent, {0: [create_step(1, token_count=5), create_step(2)], 1: [create_step(3)]})
     parent.close({0: 1}, [])
 
-    verdicts = admit_steps(child, {0: [create_step(key, token_count=2) for key in (1, 2, 3)]}, [parent])
+    results = admit_steps(child, {0: [create_step(key, token_count=2) for key in (1, 2, 3)]}, [parent])
     progress = child.close({0: 2}, [parent])
 
-    assert verdicts == [[Verdict.DUPLICATE, Verdict.ADMITTED, Verdict.ADMITTED]]
+    assert results == [[AdmissionResult.DUPLICATE, AdmissionResult.ADMITTED, AdmissionResult.ADMITTED]]
     assert (progress.round_token_count, progress.trained_token_count, progress.update_count) == (4, 5, 1)
 
 
@@ -131,7 +134,7 @@ def test_open_round_that_spends_the_budget_finishes_the_job():
     admit_steps(parent, {0: [create_step(1, token_count=50)]})
     parent.close({0: 1}, [])
 
-    assert admit_steps(child, {0: [create_step(2)]}, [parent]) == [[Verdict.FINISHED]]
+    assert admit_steps(child, {0: [create_step(2)]}, [parent]) == [[AdmissionResult.FINISHED]]
 
 
 @pytest.mark.parametrize("device_keys", [[1], [2, 3, 2]])
@@ -165,17 +168,17 @@ def test_generated_steps_spend_neither_the_budget_nor_a_rounds_share_of_it():
     ledger = Ledger("job", 1000)
     generated = [create_step(key, token_count=1000) for key in REHEARSAL_DEVICE_KEYS[:2]]
     first = StepSelection(1, ledger, SETTINGS)
-    assert admit_steps(first, {0: generated[:1]}) == [[Verdict.ADMITTED]]
+    assert admit_steps(first, {0: generated[:1]}) == [[AdmissionResult.ADMITTED]]
     assert admit_steps(first, {1: [create_step(1, token_count=100), create_step(2), generated[1]]}) == [
-        [Verdict.ADMITTED, Verdict.DEFERRED, Verdict.ADMITTED]
+        [AdmissionResult.ADMITTED, AdmissionResult.DEFERRED, AdmissionResult.ADMITTED]
     ]
     first.close({0: 1, 1: 2}, [])
     assert admit_steps(StepSelection(2, ledger, SETTINGS), {0: [create_step(2)]}, [first]) == [
-        [Verdict.ADMITTED]
+        [AdmissionResult.ADMITTED]
     ]
 
     commit_round(ledger, [*generated, create_step(1, token_count=999)])
     assert not ledger.is_finished
-    assert get_verdicts(ledger, [create_step(2)]) == [[Verdict.ADMITTED]]
+    assert get_results(ledger, [create_step(2)]) == [[AdmissionResult.ADMITTED]]
     commit_round(ledger, [create_step(2)])
     assert ledger.is_finished

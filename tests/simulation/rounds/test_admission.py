@@ -8,7 +8,7 @@ import pytest
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetTokenBudget
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, derive_device_key
-from splittune.replication.rounds.plan import Verdict
+from splittune.replication.rounds.plan import AdmissionResult
 from splittune.server.admission.steps import StepService
 from splittune.server.interface import Caller
 from splittune.server.replies import REQUEST_ERRORS, convert_error
@@ -74,7 +74,10 @@ def test_deferred_steps_return_to_the_queue_before_the_commit():
             await asyncio.sleep(0.01)
             for process in simulation.processes.values():
                 limited_round_count += process.queue.last_report.is_size_limited
-                assert not any(Verdict.DEFERRED in attempt.verdicts.values() for attempt in process.attempts)
+                assert not any(
+                    AdmissionResult.DEFERRED in attempt.admission_results.values()
+                    for attempt in process.attempts
+                )
         assert limited_round_count
 
 

@@ -81,7 +81,12 @@ def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(
         survivors = [simulation.processes[name] for name in ("s0", "s1")]
         await asyncio.sleep(0.5)
         assert all(process.queue.scored_version > simulation.record.version for process in survivors)
-        steps = [step for process in survivors for attempt in process.attempts for step in attempt.verdicts]
+        steps = [
+            step
+            for process in survivors
+            for attempt in process.attempts
+            for step in attempt.admission_results
+        ]
         computations = [process.attempts[0].computation for process in survivors]
         assert steps and any(computations)
         version = simulation.record.version

@@ -41,7 +41,7 @@ class Topic(IntEnum):
 
     OPEN = 0  # From the coordinator to all, which then propose.
     PROPOSAL = 1  # To the coordinator; value: Proposal.
-    VERDICTS = 2  # From the coordinator; value: one `plan.Verdict` byte for each proposed step.
+    ADMISSION = 2  # From the coordinator; value: one `plan.AdmissionResult` byte for each proposed step.
     TRUNCATE = 3  # From the coordinator to the members that have sent no step count.
     STEP_COUNT = 4  # To the coordinator; value: how many of its admitted steps the sender computes.
     PLAN = 5  # From the coordinator to all; value: RoundPlan.

@@ -31,7 +31,12 @@ from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, 
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.coordinator import RoundCoordinator
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
-from splittune.replication.rounds.plan import Verdict, build_ledger_update, encode_identities, group_steps
+from splittune.replication.rounds.plan import (
+    AdmissionResult,
+    build_ledger_update,
+    encode_identities,
+    group_steps,
+)
 from splittune.replication.rounds.stragglers import find_late_ranks
 
 _CONCURRENT_REDUCTION_COUNT = 32
@@ -59,7 +64,9 @@ class RoundAttempt:
         self.channel = channel
         self.events = RoundEvents()
         # The steps that this attempt must answer or return.
-        self.verdicts: dict[PendingStep, int | None] = dict.fromkeys(computation.steps if computation else ())
+        self.admission_results: dict[PendingStep, int | None] = dict.fromkeys(
+            computation.steps if computation else ()
+        )
         self.computation = computation
         self.plan: RoundPlan  # Valid once has_plan is set.
         self.has_plan = asyncio.Event()
@@ -130,7 +137,7 @@ class RoundAttempt:
         """Put those of steps that have no outcome back into the queue."""
         steps = list(steps)
         for step in steps:
-            del self.verdicts[step]
+            del self.admission_results[step]
         if unresolved_steps := [step for step in steps if not step.outcome.done()]:
             self._state.step_source.return_steps(unresolved_steps)
 
@@ -149,7 +156,7 @@ class RoundAttempt:
         self.events.has_commands = bool(plan.commands)
         if channel.rank not in plan.step_counts:
             await self._discard_computation()
-            self.return_steps(self.verdicts)
+            self.return_steps(self.admission_results)
         self.has_plan.set()
 
     async def _propose_steps(self) -> None:
@@ -160,19 +167,21 @@ class RoundAttempt:
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
         self.phase_end_times["take"] = get_time()
-        if not self.verdicts and channel.version != state.empty_version:
-            self.verdicts = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
-        identities = encode_identities(list(self.verdicts))
+        if not self.admission_results and channel.version != state.empty_version:
+            self.admission_results = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
+        identities = encode_identities(list(self.admission_results))
         proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)
         state.late_ranks = None
         channel.send_message(
             [channel.coordinator_rank], Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal)
         )
-        if self.verdicts:
-            message, _ = await channel.receive_message(Topic.VERDICTS)
-            self.verdicts = dict(zip(self.verdicts, message.value, strict=True))
+        if self.admission_results:
+            message, _ = await channel.receive_message(Topic.ADMISSION)
+            self.admission_results = dict(zip(self.admission_results, message.value, strict=True))
             # Until the commit, admission would not count them, and the next rounds would take newer steps.
-            self.return_steps(step for step, verdict in self.verdicts.items() if verdict == Verdict.DEFERRED)
+            self.return_steps(
+                step for step, result in self.admission_results.items() if result == AdmissionResult.DEFERRED
+            )
         self.phase_end_times["propose"] = get_time()
         step_count = await self._compute_steps(state.settings.max_stale_fraction if has_backlog else 0.0)
         if identities:
@@ -181,7 +190,9 @@ class RoundAttempt:
 
     async def _compute_steps(self, stale_fraction: float) -> int:
         """Start computing the admitted steps, and return how many of them remain once that is final."""
-        steps = [step for step, verdict in self.verdicts.items() if verdict == Verdict.ADMITTED]
+        steps = [
+            step for step, result in self.admission_results.items() if result == AdmissionResult.ADMITTED
+        ]
         if not steps:
             self.computation = None
             return 0

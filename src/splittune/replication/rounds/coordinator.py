@@ -36,7 +36,7 @@ class RoundCoordinator:
     async def run(self) -> None:
         """Open the round, and return once its plan is sent."""
         channel, selections = self._channel, self._state.selections
-        # Verdicts depend on the earlier rounds' commands, and on their steps, which their coordinator knows.
+        # Admission depends on the earlier rounds' commands and steps, which their coordinator knows.
         if self._parent.has_commands or not selections or selections[-1].version != channel.version - 1:
             await self._parent.is_applied.wait()
         channel.send_message(channel.ranks, Topic.OPEN)
@@ -57,17 +57,17 @@ class RoundCoordinator:
             self._signal.notify()
 
     def _admit_steps(self) -> None:
-        """Answer the proposals that have no verdicts yet."""
+        """Answer the proposals that have no admission results yet."""
         selection = self._selection
         ranks = sorted(self._proposals.keys() - selection.token_counts.keys())
         if not ranks:
             return
         identities = {rank: self._proposals[rank].identities for rank in ranks}
-        for rank, verdicts in zip(
+        for rank, results in zip(
             ranks, selection.admit_steps(identities, self._list_open_rounds()), strict=True
         ):
-            if verdicts:
-                self._channel.send_message([rank], Topic.VERDICTS, value=verdicts)
+            if results:
+                self._channel.send_message([rank], Topic.ADMISSION, value=results)
             else:
                 self._step_counts[rank] = 0
 

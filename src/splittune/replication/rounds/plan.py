@@ -49,7 +49,7 @@ _ORDINARY_STEP_TOKENS = 256  # The default of `device.max_step_tokens`, for whic
 _derive_site_key = lru_cache(4_096)(derive_device_key)
 
 
-class Verdict(IntEnum):
+class AdmissionResult(IntEnum):
     ADMITTED = 0
     OUT_OF_ORDER = 1
     PAUSED = 2
@@ -98,7 +98,7 @@ class StepSelection:
         self._previous_step_numbers: list[int] = []  # Of each step's device; 0 for none. Set by `close`.
 
     def admit_steps(self, proposals: Mapping[int, bytes], earlier: Sequence["StepSelection"]) -> list[bytes]:
-        """Return the verdicts on each of proposals, which maps new ranks to their `encode_identities`."""
+        """Return the results for each of proposals, which maps new ranks to their `encode_identities`."""
         steps = np.frombuffer(b"".join(proposals.values()), _IDENTITY_DTYPE)
         step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals.values()]
         budget = self._ledger.control.token_budget
@@ -107,32 +107,34 @@ class StepSelection:
             selection._count_generated_tokens() for selection in earlier
         )
         remaining_count = budget + generated_count - self._sum_totals(earlier).token_count
-        verdicts = self._check_steps(steps, is_finished=remaining_count <= 0)
+        results = self._check_steps(steps, is_finished=remaining_count <= 0)
         # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
         for selection in (*earlier, self):
-            verdicts[_find_indexes(steps["device_key"], selection._device_keys)] = Verdict.DUPLICATE
+            results[_find_indexes(steps["device_key"], selection._device_keys)] = AdmissionResult.DUPLICATE
 
         # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
         queue_indexes = np.concatenate([np.arange(count) for count in step_counts])
         candidates = np.lexsort((queue_indexes, steps["ticket_version"]))
-        candidates = candidates[verdicts[candidates] == Verdict.ADMITTED.value]
-        verdicts[candidates] = Verdict.DUPLICATE
+        candidates = candidates[results[candidates] == AdmissionResult.ADMITTED.value]
+        results[candidates] = AdmissionResult.DUPLICATE
         candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
         is_counted = is_uploaded(steps)[candidates]
         token_counts = steps["token_count"][candidates] * is_counted
         token_limit = min(max(1, budget // self._settings.min_round_count), remaining_count)
         token_limit -= sum(self.token_counts.values()) - self._count_generated_tokens()
         is_within_limit = (np.cumsum(token_counts) - token_counts < token_limit) | ~is_counted
-        verdicts[candidates] = np.where(is_within_limit, Verdict.ADMITTED.value, Verdict.DEFERRED.value)
+        results[candidates] = np.where(
+            is_within_limit, AdmissionResult.ADMITTED.value, AdmissionResult.DEFERRED.value
+        )
         self.is_size_limited |= not is_within_limit.all()
 
         starts = list(accumulate(step_counts[:-1]))
-        all_verdicts = np.split(verdicts, starts)
-        for rank, rank_steps, rank_verdicts in zip(
-            proposals, np.split(steps, starts), all_verdicts, strict=True
+        all_results = np.split(results, starts)
+        for rank, rank_steps, rank_results in zip(
+            proposals, np.split(steps, starts), all_results, strict=True
         ):
-            self._store_steps(rank, rank_steps[rank_verdicts == Verdict.ADMITTED.value])
-        return [rank_verdicts.tobytes() for rank_verdicts in all_verdicts]
+            self._store_steps(rank, rank_steps[rank_results == AdmissionResult.ADMITTED.value])
+        return [rank_results.tobytes() for rank_results in all_results]
 
     def count_longest_step_tokens(self, ranks: Iterable[int]) -> int:
         return max((int(self._identities[rank]["token_count"].max(initial=0)) for rank in ranks), default=0)
@@ -161,17 +163,17 @@ class StepSelection:
             _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
         }
         # Later assignments take precedence.
-        verdicts = np.full(len(steps), Verdict.ADMITTED, np.uint8)
-        verdicts[(staleness < 0) | (staleness > max_staleness)] = Verdict.STALE
-        verdicts[_find_indexes(steps["site_key"], paused_keys)] = Verdict.PAUSED
+        results = np.full(len(steps), AdmissionResult.ADMITTED, np.uint8)
+        results[(staleness < 0) | (staleness > max_staleness)] = AdmissionResult.STALE
+        results[_find_indexes(steps["site_key"], paused_keys)] = AdmissionResult.PAUSED
         if control.is_paused or control.is_access_unconfirmed:
-            verdicts[:] = Verdict.PAUSED
+            results[:] = AdmissionResult.PAUSED
         if is_finished:
-            verdicts[:] = Verdict.FINISHED
-        verdicts[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = Verdict.REVOKED
-        verdicts[steps["sequence"] != sessions["record"]["sequence"] + 1] = Verdict.OUT_OF_ORDER
-        verdicts[steps["chain_hash"] != sessions["chain_hash"]] = Verdict.OUT_OF_ORDER
-        return verdicts
+            results[:] = AdmissionResult.FINISHED
+        results[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = AdmissionResult.REVOKED
+        results[steps["sequence"] != sessions["record"]["sequence"] + 1] = AdmissionResult.OUT_OF_ORDER
+        results[steps["chain_hash"] != sessions["chain_hash"]] = AdmissionResult.OUT_OF_ORDER
+        return results
 
     def _count_generated_tokens(self) -> int:
         return sum(map(_sum_generated_tokens, self._identities.values()))

@@ -26,17 +26,17 @@ from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
-from splittune.replication.rounds.plan import Verdict
+from splittune.replication.rounds.plan import AdmissionResult
 from splittune.replication.rounds.stragglers import EXTENDED_HOLD_ROUND_COUNT, Demotion, DemotionPolicy
 
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
 _MAX_PROPOSED_COMMAND_COUNT = 128  # Every member applies a round's commands on its event loop.
 _PHASES = "propose", "compute", "reduce", "persist", "commit", "apply"
-_VERDICT_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
-    Verdict.PAUSED: RefusalCause.PAUSED,
-    Verdict.FINISHED: RefusalCause.FINISHED,
-    Verdict.STALE: RefusalCause.STALE,
-    Verdict.REVOKED: Rejection(cause=RejectionCause.REVOKED, message="the device is revoked"),
+_ADMISSION_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
+    AdmissionResult.PAUSED: RefusalCause.PAUSED,
+    AdmissionResult.FINISHED: RefusalCause.FINISHED,
+    AdmissionResult.STALE: RefusalCause.STALE,
+    AdmissionResult.REVOKED: Rejection(cause=RejectionCause.REVOKED, message="the device is revoked"),
 }
 
 
@@ -114,7 +114,7 @@ class EpochRunner:
 
     def refuse_pending_work(self) -> None:
         """Tell waiting clients to retry on another member. Proposed work may still commit."""
-        steps = [step for open_round in self._rounds for step in open_round.attempt.verdicts]
+        steps = [step for open_round in self._rounds for step in open_round.attempt.admission_results]
         steps += self._non_finite_steps.held_steps
         for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
@@ -175,7 +175,7 @@ class EpochRunner:
         self._context.step_source.record_abort()
         while self._rounds:
             attempt = self._rounds.pop().attempt
-            attempt.return_steps(step for step in attempt.verdicts if step not in kept_steps)
+            attempt.return_steps(step for step in attempt.admission_results if step not in kept_steps)
             self._withdraw_commands(attempt.channel.version)
 
     async def _load_state(self, record: PoolRecord) -> None:
@@ -308,11 +308,11 @@ class EpochRunner:
         attempt.events.is_applied.set()
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         # If `roll_forward` committed the round without all copies, the next round answers its steps.
-        for step, verdict in () if context.view.record.lacks_copies else attempt.verdicts.items():
+        for step, result in () if context.view.record.lacks_copies else attempt.admission_results.items():
             answer = ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
-            if outcome := answer or _VERDICT_OUTCOMES.get(verdict):
+            if outcome := answer or _ADMISSION_OUTCOMES.get(result):
                 step.set_outcome(outcome)
-        attempt.return_steps(attempt.verdicts)
+        attempt.return_steps(attempt.admission_results)
         if steps := self._non_finite_steps.release_steps():
             context.step_source.return_steps(steps)
         for future, pending in self._commands.items():
