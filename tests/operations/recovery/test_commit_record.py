@@ -128,7 +128,7 @@ def test_pool_from_before_a_restore_does_not_prevent_the_recovery(
 ):
     previous = PoolRecord(pool_id="previous", job_id="job", base_digest=b"", version=4, step_count=4)
     own = PoolRecord(pool_id="pool", job_id="job", base_digest=b"").commit_round(PARENT)
-    branches = PARENT.ancestry.start_branch(b"branch-1", is_deliberate=is_restored)
+    branches = PARENT.ancestry.start_branch(b"branch-1", is_operator_approved=is_restored)
     manifest = msgspec.structs.replace(LATEST, timeline=timeline, branches=branches)
 
     async def recover_pool():
@@ -202,7 +202,7 @@ def test_repetition_of_an_interrupted_recovery_still_needs_a_confirmation(tmp_pa
 
             record = await recover_pool(old_store, store)
 
-            assert record.pending_rollback.suspends_access and record.recovery.is_deliberate
+            assert record.pending_rollback.suspends_access and record.recovery.is_operator_approved
             assert decode_record(await old_store.get(POOL_KEY)).replaced_by
             decode_record(await store.get(POOL_KEY)).check_not_fenced()
 
@@ -261,7 +261,9 @@ def test_recovery_that_ends_another_pools_stop_keeps_a_pending_suspension(tmp_pa
 
 def test_second_recovery_keeps_the_ticket_limit(tmp_path):
     limit = TicketLimit(previous_timeline=0, timeline=5, version=1)
-    recovery = Recovery(recovery_id="id", epoch=1, is_deliberate=True, unacked_rounds=(), ticket_limit=limit)
+    recovery = Recovery(
+        recovery_id="id", epoch=1, is_operator_approved=True, unacked_rounds=(), ticket_limit=limit
+    )
     previous = PoolRecord(pool_id="pool", job_id="job", base_digest=b"", recovery=recovery)
 
     record = asyncio.run(recover_into_new_store(tmp_path, previous.commit_round(LATEST)))

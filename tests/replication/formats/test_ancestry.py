@@ -1,8 +1,8 @@
 from splittune.replication.formats.ancestry import MAX_RECENT_BRANCH_COUNT, Ancestry
 
 
-def extend_ancestry(ancestry, branch_number, round_count=3, *, is_deliberate=False):
-    branches = ancestry.start_branch(branch_number.to_bytes(8), is_deliberate=is_deliberate)
+def extend_ancestry(ancestry, branch_number, round_count=3, *, is_operator_approved=False):
+    branches = ancestry.start_branch(branch_number.to_bytes(8), is_operator_approved=is_operator_approved)
     return Ancestry(branches, ancestry.version + round_count)
 
 
@@ -19,7 +19,7 @@ def test_higher_version_does_not_make_a_descendant():
 
 def test_size_is_bounded_and_an_operators_choice_is_never_forgotten():
     origin = extend_ancestry(Ancestry(b"", 0), 1)
-    abandoned, chosen = extend_ancestry(origin, 2), extend_ancestry(origin, 3, is_deliberate=True)
+    abandoned, chosen = extend_ancestry(origin, 2), extend_ancestry(origin, 3, is_operator_approved=True)
     ancestries = [chosen]
     for number in range(4, 2 * MAX_RECENT_BRANCH_COUNT):
         ancestries.append(extend_ancestry(ancestries[-1], number))

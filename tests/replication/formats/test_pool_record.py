@@ -7,7 +7,7 @@ import pytest
 
 import splittune
 from splittune.protocol.durability import DEFAULT_POOL_POLICY, DurabilityPolicy, PoolPolicy
-from splittune.replication.formats.pool_record import Holder, Manifest, decode_record, encode_record
+from splittune.replication.formats.pool_record import Holder, Manifest, Recovery, decode_record, encode_record
 from tests.replication.rounds.test_plan import SETTINGS
 
 # Written by release 0.1.0.
@@ -74,6 +74,12 @@ def test_record_rebuilt_from_a_manifest_has_its_policy():
     record = decode_record(RELEASED_RECORD).commit_round(msgspec.msgpack.decode(manifest, type=Manifest))
 
     assert record.get_required_policy(SETTINGS) == DurabilityPolicy(2, 2)
+
+
+def test_recovery_keeps_its_stored_field_names():
+    value = b'{"recovery_id":"r","epoch":1,"is_deliberate":true,"unacked_rounds":[],"ticket_limit":null}'
+
+    assert msgspec.json.encode(msgspec.json.decode(value, type=Recovery)) == value
 
 
 def test_no_stored_type_has_a_boolean_literal():

@@ -114,7 +114,7 @@ async def recover_record(
     recovery = Recovery(
         recovery_id=secrets.token_hex(4),
         epoch=epoch,
-        is_deliberate=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
+        is_operator_approved=allows_loss or bool(abandoned) or any(map(_has_uncommitted_choice, old_records)),
         unacked_rounds=unacked_rounds,
         ticket_limit=ticket_limit,
         version=record.version,
@@ -305,7 +305,7 @@ def _check_replacement(old: PoolRecord, prefix: str | None, record: PoolRecord, 
 
 def _has_uncommitted_choice(old: PoolRecord) -> bool:
     """Return whether old is the result of a deliberate recovery that no log shows yet."""
-    return bool(old.recovery and old.recovery.is_deliberate and old.commit_epoch < old.recovery.epoch)
+    return bool(old.recovery and old.recovery.is_operator_approved and old.commit_epoch < old.recovery.epoch)
 
 
 def _build_rollback(

@@ -189,7 +189,7 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, membe
         holder_count=HOLDER_COUNT,
         policy=header.policy or msgspec.UNSET,
         branches=Ancestry(b"", header.version).start_branch(
-            secrets.token_bytes(BRANCH_ID_BYTES), is_deliberate=True
+            secrets.token_bytes(BRANCH_ID_BYTES), is_operator_approved=True
         ),
     )
     blobs |= {MANIFEST_BLOB: msgspec.msgpack.encode(manifest), get_part_blob_name(LEDGER_PART): ledger_update}

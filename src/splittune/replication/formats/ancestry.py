@@ -18,7 +18,9 @@ _FORGOTTEN_ID = bytes(BRANCH_ID_BYTES)  # Stands for any number of old branches.
 class Branch(NamedTuple):
     branch_id: bytes
     first_version: int
-    is_deliberate: bool  # An operator has given up every commit that is not an ancestor of this branch.
+    is_operator_approved: (
+        bool  # An operator has given up every commit that is not an ancestor of this branch.
+    )
 
 
 class CommitId(NamedTuple):
@@ -38,7 +40,7 @@ class Ancestry(NamedTuple):
     @property
     def is_restored(self) -> bool:
         """Whether it starts with a deliberate branch, as after a restore."""
-        return bool(self.branches) and Branch(*_BRANCH.unpack_from(self.branches)).is_deliberate
+        return bool(self.branches) and Branch(*_BRANCH.unpack_from(self.branches)).is_operator_approved
 
     def get_last_commit(self) -> CommitId:
         return CommitId(self.get_branch_id(self.version), self.version)
@@ -56,14 +58,16 @@ class Ancestry(NamedTuple):
     def has_abandoned(self, other: "Ancestry") -> bool:
         """Return whether an operator has given up the commits of other that this ancestry lacks."""
         return any(
-            branch.is_deliberate
+            branch.is_operator_approved
             and not other.contains_commit(CommitId(branch.branch_id, branch.first_version))
             for branch in self._iterate_newest_first()
         )
 
-    def start_branch(self, branch_id: bytes, *, is_deliberate: bool) -> bytes:
+    def start_branch(self, branch_id: bytes, *, is_operator_approved: bool) -> bytes:
         """Return the branches of the next version. Of the old branches, only deliberate ones are kept."""
-        branches = [Branch(branch_id, self.version + 1, is_deliberate), *self._iterate_newest_first()][::-1]
+        branches = [Branch(branch_id, self.version + 1, is_operator_approved), *self._iterate_newest_first()][
+            ::-1
+        ]
         old, recent = branches[:-MAX_RECENT_BRANCH_COUNT], branches[-MAX_RECENT_BRANCH_COUNT:]
         return b"".join(_BRANCH.pack(*branch) for branch in (*_forget_branches(old), *recent))
 
@@ -75,8 +79,8 @@ class Ancestry(NamedTuple):
 def _forget_branches(branches: Iterable[Branch]) -> list[Branch]:
     kept: list[Branch] = []
     for branch in branches:
-        if branch.is_deliberate:
+        if branch.is_operator_approved:
             kept.append(branch)
-        elif not kept or kept[-1].is_deliberate:
+        elif not kept or kept[-1].is_operator_approved:
             kept.append(branch._replace(branch_id=_FORGOTTEN_ID))
     return kept

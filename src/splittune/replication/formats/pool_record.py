@@ -90,7 +90,7 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True):
 
     recovery_id: str
     epoch: int  # Above every earlier one.
-    is_deliberate: bool  # See `Branch`.
+    is_operator_approved: bool = msgspec.field(name="is_deliberate")  # See `Branch`.
     unacked_rounds: tuple[tuple[int, int], ...]  # Each (epoch, version) whose parent the recovery dropped.
     ticket_limit: TicketLimit | None = None  # Set if it has ended a rollback without `confirm-access`.
     version: int | msgspec.UnsetType = msgspec.UNSET  # The recovered one.
@@ -261,14 +261,14 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def build_next_branches(self, *, is_rolled_back: bool) -> bytes:
         """Return the branches of the next round, whose manifest has is_rolled_back."""
-        is_deliberate = bool(self.is_rolled_back) and not is_rolled_back
+        is_operator_approved = bool(self.is_rolled_back) and not is_rolled_back
         if self.recovery and self.commit_epoch < self.recovery.epoch:
-            is_deliberate |= self.recovery.is_deliberate
-        if self.branches and self.commit_epoch == self.epoch and not is_deliberate:
+            is_operator_approved |= self.recovery.is_operator_approved
+        if self.branches and self.commit_epoch == self.epoch and not is_operator_approved:
             return self.branches
         origin = self.history_id, self.position, [member.incarnation for member in self.members]
         branch_id = compute_checksum(msgspec.msgpack.encode(origin))[:BRANCH_ID_BYTES]
-        return self.ancestry.start_branch(branch_id, is_deliberate=is_deliberate)
+        return self.ancestry.start_branch(branch_id, is_operator_approved=is_operator_approved)
 
     def derive_next_branch_tag(self) -> int:
         """Return the tag of the next round's steps. A branch that its commands start tags only later ones."""

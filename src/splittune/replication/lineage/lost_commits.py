@@ -67,7 +67,9 @@ class CommitEvidence:
             ancestry, epoch = known.ancestry, known.epoch
         elif manifest:
             ancestry = manifest.ancestry
-        is_before_choice = record.recovery and record.recovery.is_deliberate and epoch < record.recovery.epoch
+        is_before_choice = (
+            record.recovery and record.recovery.is_operator_approved and epoch < record.recovery.epoch
+        )
         if self.released_timeline is not None and not (known or record.has_unconfirmed_rollback):
             is_before_choice = is_before_choice or self.released_timeline < (record.timeline or 0)
         if is_before_choice or record.ancestry.has_abandoned(ancestry):

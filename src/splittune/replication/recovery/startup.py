@@ -171,7 +171,7 @@ def _are_both_first_pools(record: PoolRecord, evidence: CommitEvidence) -> bool:
     return (
         manifest is not None
         and evidence.last_step_number > 0
-        and not (record.recovery and record.recovery.is_deliberate)
+        and not (record.recovery and record.recovery.is_operator_approved)
         and not (record.ancestry.has_abandoned(origin) or manifest.ancestry.has_abandoned(origin))
     )
 
