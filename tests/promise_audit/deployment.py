@@ -95,7 +95,9 @@ class Deployment:
             check=True,
             capture_output=True,
         )
-        await self.run_command("create-pool", self.job_option, *self.etcd_options)
+        # The faults expect three servers to continue with two, and a zone of three to form a pool by itself.
+        options = ["--min-copies=2"] * (len(self.indexes) < 5) + ["--min-zones=1"] * (len(self.indexes) >= 7)
+        await self.run_command("create-pool", self.job_option, *self.etcd_options, *options)
 
     def start_servers(self, indexes: Iterable[int]) -> None:
         for index in indexes:
