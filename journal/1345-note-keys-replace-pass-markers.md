@@ -37,10 +37,14 @@ trimmed after the upgrade, because no later marker covers them.
 | Case | Start, 0.3.1 | Start, now | Peak memory, 0.3.1 | Peak memory, now |
 |---|---|---|---|---|
 | No steps | 10.8, 11.7, 16.7 s | 8.9, 11.4, 15.3 s | 153, 153, 151 MB | 154, 152, 150 MB |
-| `--acks 300000` | 12.4, 14.3, 12.4 s | 11.6, 16.8 s | 164, 166, 169 MB | 177, 168 MB |
-| The same with `--trimmed`, so that 900,000 notes are removed at once | | 13.6, 17.8 s | | 184, 175 MB |
+| `--acks 300000` | 19.5, 12.4, 10.9 s | 14.4, 11.8, 10.3 s | 167, 169, 174 MB | 175, 168, 169 MB |
+| The same with `--trimmed`, so that 900,000 notes are removed at once | | 17.5, 13.0, 11.8 s | | 173, 175, 174 MB |
 
-The first version of the search for removed notes used `np.unique` and `np.isin` on whole arrays, and took 15.4 s and 266 MB in the last case.
+Packing a step takes 1.2 to 1.4 ms after 300,000 steps, instead of 0.8 to 1.2 ms, and 2.3 to 3.0 ms after that trim. Indexing gains about what the
+search costs, because it now reads many notes with one call.
+
+The first search for removed notes used `np.unique` and `np.isin` on whole arrays, and took 266 MB in the last case. A sorted copy of all
+segments' highest keys took 175 to 184 MB. It now keeps one flag for each stored key.
 
 **Tests.** `test_replacement_continues_soon_after_a_change_of_the_file` and `test_replacement_continues_one_step_after_a_rejected_note` in
 `tests/device/test_replacement.py` were expected failures. `tests/device/passes/test_legacy.py` runs each release.

@@ -4,7 +4,7 @@ import os
 import tempfile
 import weakref
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -107,10 +107,16 @@ class KeyCounter:
         self._runs.append(np.concatenate(runs))
         self._runs[-1].sort()
 
-    def iterate_batches(self) -> Iterator[Keys]:
-        for run in self._runs:
+    def iterate_batches(self, omitted_batches: Iterable[Keys] = ()) -> Iterator[Keys]:
+        """Yield the keys that omitted_batches lack, each once for every run that has it."""
+        selections = [np.insert(run[1:] != run[:-1], 0, True) for run in self._runs]
+        for keys in omitted_batches if self._runs else ():
+            for run, is_selected in zip(self._runs, selections, strict=True):
+                indexes = run.searchsorted(keys) % len(run)
+                is_selected[indexes[run[indexes] == keys]] = False
+        for run, is_selected in zip(self._runs, selections, strict=True):
             for start in range(0, len(run), self.BATCH_SIZE):
-                yield run[start : start + self.BATCH_SIZE]
+                yield run[start : start + self.BATCH_SIZE][is_selected[start : start + self.BATCH_SIZE]]
 
     def get_counts(self, keys: Keys) -> Counts:
         order = keys.argsort()  # Ascending searches hit the cache.

@@ -56,19 +56,13 @@ class PassCounts:
 
     def find_unmatched_keys(self, segment_keys: "array[int]") -> Keys:
         """Return the highest note key of each segment that is neither in segment_keys nor removed."""
-        if not len(self.note_keys):
-            return np.empty(0, np.uint64)
-        matched_keys = np.array(segment_keys, np.uint64)
-        matched_keys.sort()  # Ascending searches hit the cache.
-        for batch in np.array_split(matched_keys, 1 + len(matched_keys) // KeyCounter.BATCH_SIZE):
-            batch += self._find_highest_offsets(batch).astype(np.uint64)
-        matched_keys.sort()
+        starts = range(0, len(segment_keys), KeyCounter.BATCH_SIZE)
+        batches = (np.sort(segment_keys[start : start + KeyCounter.BATCH_SIZE]) for start in starts)
+        matched_batches = (keys + self._find_highest_offsets(keys).astype(np.uint64) for keys in batches)
         unmatched_keys = [np.empty(0, np.uint64)]
-        for keys in self.note_keys.iterate_batches():
+        for keys in self.note_keys.iterate_batches(matched_batches):
             keys = keys[self.note_keys.find_max_distances(keys, self._search_distance) == 0]
-            keys = keys[self.removed_keys.find_max_distances(keys, self._search_distance) < 0]
-            is_unmatched = matched_keys.searchsorted(keys) == matched_keys.searchsorted(keys, "right")
-            unmatched_keys.append(np.unique(keys[is_unmatched]))
+            unmatched_keys.append(keys[self.removed_keys.find_max_distances(keys, self._search_distance) < 0])
         return np.concatenate(unmatched_keys)
 
     def _find_highest_offsets(self, segment_keys: Keys) -> Counts:

@@ -88,9 +88,7 @@ class RemovalLog:
 
     def _find_missing_notes(self, has_list: bool) -> _Change:
         index = self._packer.index
-        keys = np.unique(
-            np.concatenate([_NO_KEYS, *map(np.unique, self._added_duplicates.iterate_batches())])
-        )
+        keys = np.unique(np.concatenate([_NO_KEYS, *self._added_duplicates.iterate_batches()]))
         counts = self._count_logged_notes(keys) - index.text_keys.get_counts(keys).clip(1)
         unmatched_keys = self._packer.counts.find_unmatched_keys(index.segment_keys) if has_list else _NO_KEYS
         return _Change(removed_keys=unmatched_keys, removed_duplicates=keys.repeat(counts.clip(0)))
