@@ -16,7 +16,10 @@ def test_finished_demo_continues(release, tmp_path):
         "--vocabulary-size=300",
         f"--output-directory={tmp_path / 'run'}",
     ]
-    arguments += ["--servers=2", "--devices=2"]
+    (notes_path := tmp_path / "notes.txt").write_text(
+        "".join(f"bin {index} is empty\n" for index in range(40))
+    )
+    arguments += ["--servers=2", "--devices=2", f"--train={notes_path}", f"--heldout={notes_path}"]
     run_command(get_released_launcher(release), *arguments, "--steps=10")
     for path in tmp_path.glob("run/servers/*/optimizer-*"):  # Its write races with the servers' exit.
         path.unlink()
