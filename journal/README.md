@@ -49,7 +49,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0081 Recovery after etcd's data is lost](0081-recovery-without-etcd.md)
 - [0110 Creating a pool on purpose](0110-explicit-pool-creation.md)
 - [0111 Not depending on two upstream bugs](0111-metadata-store-bugs.md)
-- [0112 The minimum copy count of a large pool](0112-minimum-copy-count.md)
+- [0112 The minimum copy count of a large pool](0112-minimum-copy-count.md). *Superseded by [1310](1310-one-stored-durability-policy.md).*
 - [0113 Lost optimizer state](0113-lost-optimizer-state.md). *Superseded by [0250](0250-optimizer-state-in-the-update.md) and [0252](0252-writing-the-only-copy.md).*
 - [0114 Rolling a logged round forward](0114-rolling-a-logged-round-forward.md)
 - [0115 Failed syncs and missing history](0115-failed-syncs-and-missing-history.md)
@@ -76,6 +76,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
 - [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
 - [1330 Note keys in the step history](1330-note-keys-in-the-step-history.md)
+- [1310 One stored durability policy](1310-one-stored-durability-policy.md)
 
 ## Admission and overload
 
