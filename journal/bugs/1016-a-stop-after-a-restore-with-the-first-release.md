@@ -6,8 +6,8 @@
 
 **Cause.** An upgrade recognizes a restore by its confirmation, which 0.1.0 lacks. A ticket names no `pool_id`.
 
-**Still open.** The ticket proves steps that the pool lacks, and the same ticket follows a rollback to the time before the first upgrade. Starting a
+**Not fixed.** The ticket proves steps that the pool lacks, and the same ticket follows a rollback to the time before the first upgrade. Starting a
 timeline at every upgrade would hide that loss ([0526](0526-upgrade-hid-lost-commits.md)). A `pool_id` in the ticket would not help: a ticket of another pool
 also arrives if that pool was the restored one and this one was started by mistake, and 0.1.0 leaves no order between the two. The stop loses nothing.
 
-**Test.** `test_ticket_from_before_a_restore_with_the_first_release_does_not_stop_the_pool` in `tests/upgrade/test_stored_state.py` is expected to fail.
+**Closed.** Since 0.4.0, a restore with the program of an earlier release is not supported, and the test is deleted.

@@ -160,6 +160,7 @@ def test_device_follows_a_successor_job_that_starts_from_the_pinned_checkpoint(
     successor = LocalPool(job, tmp_path / "successor-pool", server_count=1, thread_count=1, first_port=port)
     request.addfinalizer(successor.close)
     successor.start_servers()
+    client.reset_lineage()
 
     checkpoint = client.download_checkpoint()
     assert checkpoint.step_count == 0

@@ -227,29 +227,6 @@ def test_ticket_from_before_a_restore_with_the_release_does_not_stop_the_pool(de
             )
 
 
-@pytest.mark.xfail(reason="that release's restore leaves no trace (journal/1016)", strict=True)
-@pytest.mark.parametrize(("release", "server_count"), [("0.1.0", 1)])
-def test_ticket_from_before_a_restore_with_the_first_release_does_not_stop_the_pool(deployment):
-    pool, [server] = deployment.pool, deployment.pool.servers
-    backup = deployment.create_backup(deployment.released, "before")
-    pool.stop_servers(signal.SIGKILL)
-    shutil.rmtree(server.data_directory)
-    for path in pool.directory.glob("metadata.sqlite*"):
-        path.unlink()
-    options = [f"--backup-directory={backup}", f"--data-directory={server.data_directory}"]
-    options += [f"--member-id={server.member_id}", f"--metadata-file={pool._metadata_path}"]
-    run_command(deployment.released, "restore", *options)
-    pool.start_servers()
-    pool.upgrade_servers(signal.SIGTERM)
-    device, signer = RawDevice(pool.job, pool.urls[0], "kept"), pool.secrets.signer
-    with contextlib.closing(device.connection):
-        ticket = replace(signer.verify_ticket(device.obtain_grant().ticket), version=1000, timeline=0)
-
-        answer = retry_refusals(partial(device.begin_step, last_ticket=signer.sign_ticket(ticket)), "paused")
-
-        assert isinstance(answer, Grant)
-
-
 def test_released_device_snapshot_opens_without_the_pool(deployment, release, monkeypatch):
     directory = deployment.directory
     arguments = deployment.pool.urls[0], directory / "kept.json", directory / "kept", directory / "notes.txt"

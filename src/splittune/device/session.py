@@ -208,7 +208,6 @@ class JobSession:
         pool_chain_hash = pages[0].chain_hash
         pages.clear()
         if hash_steps(state.chain_hash, ((ack.seed, ack.scalar) for ack in acks)) != pool_chain_hash:
-            self._show_last_ticket(state)
             self._reset_diverged_log(
                 f"diverged: the device's {state.step_count} acks are not a prefix of the pool's list"
             )
@@ -242,7 +241,12 @@ class JobSession:
             activations = self.runtime.compute_activations(
                 state.front, [tokenizer.start_of_text_id, *token_ids]
             )
-            request = PredictRequest(job_id=self.job_id, activations=activations.tobytes(), weights=weights)
+            request = PredictRequest(
+                job_id=self.job_id,
+                activations=activations.tobytes(),
+                weights=weights,
+                last_ticket=state.last_ticket,
+            )
             prediction = self._client.predict_token(request)
             previous_version = partial.pinned_version
             partial.pinned_version = prediction.version if prediction.is_pinned else None
@@ -268,7 +272,11 @@ class JobSession:
 
     def _read_history(self, after_sequence: int, cursor: int | None = None) -> HistoryPage:
         request = HistoryRequest(
-            job_id=self.job_id, after_sequence=after_sequence, cursor=cursor, includes_note_keys=True
+            job_id=self.job_id,
+            after_sequence=after_sequence,
+            cursor=cursor,
+            includes_note_keys=True,
+            last_ticket=self.get_state().last_ticket,
         )
         return self._client.read_history(request)
 
@@ -302,15 +310,6 @@ class JobSession:
         if isinstance(reply, Grant):
             self._accept_grant(reply, request.sequence)
         return reply
-
-    def _show_last_ticket(self, state: DeviceState) -> None:
-        """Let a pool that lacks this device's acks notice a rollback. It then refuses as `unavailable`."""
-        try:
-            with contextlib.suppress(RejectedError):
-                self._begin_step(state)
-        except RetryableError as error:
-            if error.cause in (None, RefusalCause.UNAVAILABLE):
-                raise
 
     def _accept_grant(self, grant: Grant, sequence: int) -> None:
         self._recorder.record_event(

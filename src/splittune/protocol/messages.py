@@ -81,6 +81,7 @@ class HistoryRequest(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str
     after_sequence: int
     cursor: int | None = None
+    last_ticket: bytes = b""  # As in `BeginRequest`.
     includes_note_keys: bool = False  # Asks for `HistoryPage.note_keys`.
 
 
@@ -88,6 +89,7 @@ class PredictRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     job_id: str
     activations: bytes  # float16 [token_count, hidden_size] of one unfinished note
     weights: WeightKind | None = None  # None selects those of the pin, or else the average.
+    last_ticket: bytes = b""  # As in `BeginRequest`.
 
 
 class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):

@@ -12,11 +12,11 @@ from aiohttp.http import HttpProcessingError
 
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
-from splittune.common.signing import Identity, InvalidTokenError, Signer
+from splittune.common.signing import Identity, InvalidTicketError, InvalidTokenError, Signer, Ticket
 from splittune.protocol.messages import CONTENT_TYPE, Refusal, RefusalCause, Rejection, RejectionCause
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.server.interface import RequestError, build_refusal, build_rejection
+from splittune.server.interface import Caller, RequestError, build_refusal, build_rejection
 
 REQUEST_ERRORS = (RequestError, InvalidInputError, PoolUnavailableError, MetadataUnavailableError, OSError)
 MAX_COMMAND_BYTES = 8 << 20
@@ -126,6 +126,28 @@ def check_job(job_id: str, expected_job_id: str) -> None:
             RejectionCause.WRONG_JOB,
             f"job_id={job_id!r:.100} differs from the pool's job_id={expected_job_id!r}",
         )
+
+
+def verify_ticket(signer: Signer, job_id: str, caller: Caller, signed_ticket: bytes) -> Ticket:
+    """Raises RequestError unless a pool of job_id has issued the ticket to caller."""
+    try:
+        ticket = signer.verify_ticket(signed_ticket)
+    except InvalidTicketError as error:
+        raise build_rejection(RejectionCause.INVALID_TICKET, str(error)) from error
+    check_job(ticket.job_id, job_id)
+    if ticket.device_key != caller.device_key:
+        raise build_rejection(
+            RejectionCause.INVALID_TICKET, f"the ticket was not issued to device_id={caller.device_id!r}"
+        )
+    return ticket
+
+
+def verify_last_ticket(signer: Signer, job_id: str, caller: Caller, signed_ticket: bytes) -> Ticket | None:
+    """Return None for an empty or invalid ticket, since a device does not sync the file that stores it."""
+    try:
+        return verify_ticket(signer, job_id, caller, signed_ticket) if signed_ticket else None
+    except RequestError:
+        return None
 
 
 def convert_error(error: Exception) -> Refusal | Rejection:

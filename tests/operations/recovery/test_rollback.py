@@ -13,7 +13,7 @@ from splittune.device.client import RejectedError
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.operations.client import OperatorClient
 from splittune.protocol.control import RecordRollback, SetAccessConfirmed
-from splittune.protocol.messages import Grant
+from splittune.protocol.messages import Grant, Prediction, PredictRequest
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import SAMPLE_NOTES
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -122,6 +122,36 @@ def test_restarted_device_proves_a_rollback_after_the_pool_has_passed_its_versio
         with pytest.raises(RejectedError, match="--reset-on-divergence"):
             device.train(1)
     assert not site.get_evidence()
+
+
+def test_history_read_with_a_later_ticket_stops_the_pool(site, tmp_path):
+    site.restart_servers("pool", "copy")
+    credential = site.pool.secrets.issue_credential("handheld")
+    with Device(site.pool.urls, credential, tmp_path / "handheld", SAMPLE_NOTES) as device:
+        assert device.train(3) == 3
+        site.restart_servers("copy", "pool")
+
+        with pytest.raises(SplittuneError, match="paused"):
+            device.synchronize(timeout_seconds=3)
+
+    assert "but the pool was back at version=" in site.wait_for_evidence()
+
+
+def test_prediction_with_a_later_ticket_stops_the_pool(site):
+    def predict_token(last_ticket):
+        request = PredictRequest(
+            job_id=device.settings.job_id, activations=device.build_payload().plus, last_ticket=last_ticket
+        )
+        return retry_refusals(lambda: device.send_message("/v1/predict", request), "paused")
+
+    site.restart_servers("pool", "copy")
+    ticket = take_steps(device := site.create_device("handheld"), 3)
+    assert isinstance(predict_token(ticket), Prediction)
+    site.restart_servers("copy", "pool")
+
+    assert isinstance(predict_token(ticket[:-1]), Prediction)
+    assert predict_token(ticket).cause == "paused"
+    assert site.wait_for_evidence()
 
 
 def test_neither_a_device_nor_an_operator_can_invent_a_rollback(site):

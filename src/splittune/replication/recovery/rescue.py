@@ -88,7 +88,7 @@ class SnapshotWriter:
                 _logger.warning(
                     "delaying the stop, because no disk has confirmed a copy of version=%d; give this server "
                     "a working data directory with free space, start another server, or run "
-                    "`splittune backup` before you kill this process",
+                    "`splittune backup --from-survivor` before you kill this process",
                     record.version,
                 )
             has_failed = not await self._write_version(record, 0)  # Whatever the estimate of the free space.

@@ -32,6 +32,7 @@ from splittune.server.replies import (
     decode_message,
     encode_response,
     read_body,
+    verify_last_ticket,
 )
 from splittune.server.services import Services
 
@@ -74,6 +75,14 @@ class DeviceApi:
         await self._current_ledger.wait_for_call()
         await self._services.steps.check_access(caller)
 
+    async def _check_lineage(self, caller: Caller, message: HistoryRequest | PredictRequest) -> None:
+        """Refuse the read, and stop the pool, if message's ticket proves a commit that the pool lacks."""
+        services, job_id = self._services, self._services.settings.job_id
+        check_job(message.job_id, job_id)
+        if ticket := verify_last_ticket(services.secrets.signer, job_id, caller, message.last_ticket):
+            await services.steps.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=True)
+            await services.steps.check_access(caller)
+
     def _wrap_handler(self, handler: _DeviceHandler) -> Handler:
         """Add authentication, revocation and error responses to handler."""
 
@@ -105,7 +114,7 @@ class DeviceApi:
         message = decode_message(
             await read_body(request, self._validator.max_body_size_bytes), HistoryRequest
         )
-        check_job(message.job_id, self._services.settings.job_id)
+        await self._check_lineage(caller, message)
         if message.after_sequence < 0:
             raise InvalidInputError(f"after_sequence={message.after_sequence} must be at least 0")
         if caller.device_key in self._history_readers:
@@ -134,7 +143,7 @@ class DeviceApi:
         message = decode_message(
             await read_body(request, self._validator.max_body_size_bytes), PredictRequest
         )
-        check_job(message.job_id, self._services.settings.job_id)
+        await self._check_lineage(caller, message)
         try:
             self._validator.validate_prompt(message.activations)
         except InvalidInputError as error:

@@ -1,12 +1,11 @@
 """The stateless half of `begin` and `submit`: request checks, tickets and payload hashes."""
 
-import contextlib
 import time
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.common.signing import InvalidTicketError, Signer, Ticket
+from splittune.common.signing import Signer, Ticket
 from splittune.job.settings import JobSettings
 from splittune.protocol.activations import SUPPORTED_ENCODINGS
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_seed, extend_chain_hash, hash_payload
@@ -20,8 +19,8 @@ from splittune.protocol.messages import (
     SubmitRequest,
 )
 from splittune.server.frontend.validation import PayloadValidator
-from splittune.server.interface import Caller, Permit, RequestError, StepGateway, Upload, build_rejection
-from splittune.server.replies import check_job
+from splittune.server.interface import Caller, Permit, StepGateway, Upload, build_rejection
+from splittune.server.replies import check_job, verify_last_ticket, verify_ticket
 
 _MAX_SEQUENCE = 2**32 - 1  # Step records hold the sequence as uint32.
 _MIN_HEARTBEAT_SECONDS = 0.6
@@ -39,17 +38,14 @@ class StepRequests:
 
     async def begin_step(self, caller: Caller, request: BeginRequest, has_heartbeats: bool) -> Grant | Ack:
         self._validate_begin(caller, request)
-        last_ticket = None
-        if request.last_ticket:
-            with contextlib.suppress(RequestError):  # A device does not sync the file that stores it.
-                last_ticket = self._verify_ticket(caller, request.last_ticket)
+        last_ticket = verify_last_ticket(self._signer, self._settings.job_id, caller, request.last_ticket)
         result = await self._gateway.begin_step(caller, request.sequence, request.chain_hash, last_ticket)
         if isinstance(result, Ack):
             return result
         return self._build_grant(caller, request.sequence, request.chain_hash, result, has_heartbeats)
 
     async def submit_step(self, caller: Caller, request: SubmitRequest, has_heartbeats: bool) -> Ack:
-        ticket = self._verify_ticket(caller, request.ticket)
+        ticket = verify_ticket(self._signer, self._settings.job_id, caller, request.ticket)
         submission = self._gateway.submit_step(caller, self._build_upload(ticket, request))
         del request  # Frees the payload of a concurrent duplicate before the wait.
         receipt = await submission
@@ -127,15 +123,3 @@ class StepRequests:
                 RejectionCause.MALFORMED,
                 f"chain_hash has {len(request.chain_hash)} bytes; expected {HASH_SIZE_BYTES}",
             )
-
-    def _verify_ticket(self, caller: Caller, signed_ticket: bytes) -> Ticket:
-        try:
-            ticket = self._signer.verify_ticket(signed_ticket)
-        except InvalidTicketError as error:
-            raise build_rejection(RejectionCause.INVALID_TICKET, str(error)) from error
-        check_job(ticket.job_id, self._settings.job_id)
-        if ticket.device_key != caller.device_key:
-            raise build_rejection(
-                RejectionCause.INVALID_TICKET, f"the ticket was not issued to device_id={caller.device_id!r}"
-            )
-        return ticket
