@@ -166,7 +166,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
 - [0471 Recovering on a shared link](0471-recovering-on-a-shared-link.md)
 - [0162 CPU of a device's step](0162-device-cpu.md)
-- [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md)
+- [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md). *Superseded by [1345](1345-note-keys-replace-pass-markers.md).*
 - [0164 Restoring a long history](0164-long-histories.md)
 - [0210 int8 products on a device](0210-int8-front.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0211 Deferring a device's updates](0211-deferred-updates.md)
@@ -174,6 +174,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0383 The cost of a large emulated fleet](0383-cost-of-a-large-fleet.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
 - [1420 Deleting the int8 front and int8 uploads](1420-deleting-int8-uploads.md)
+- [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md)
 
 ## Models, notes and exports
 

@@ -151,6 +151,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1251 Servers deleted their outdated logs although the last version had no copy](1251-outdated-logs-deleted-without-a-copy.md)
 - [1252 A retried pin reported success without checking its copies](1252-retried-pin-without-copies.md)
 - [1253 A stop of all servers with a short skew counts as a zone's stop (open)](1253-a-skewed-stop-counts-as-a-zone-stop.md)
+- [1311 `check-removal` passed while steps were missing](1311-removal-while-steps-are-missing.md)
 
 ## Membership and monitoring
 
@@ -370,3 +371,5 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1391 One site was enrolled in several spellings](1391-one-site-was-enrolled-in-several-spellings.md)
 - [1393 The balancer examples could not hold the fleet's connections](1393-balancers-closed-idle-devices.md)
 - [1394 Deep mode passed checkpoints that it had not recomputed](1394-deep-mode-passed-unchecked-checkpoints.md)
+- [1346 A text that recurred after a trim was skipped](1346-a-recurring-text-was-skipped.md)
+- [1347 Added notes vanished at a restart](1347-added-notes-vanished-at-a-restart.md)
