@@ -172,3 +172,16 @@ def test_counts_survive_trims_and_resets(pool, open_device, run_released_device,
 
         counts = count_trained_notes(pool)
         assert {counts[note] for note in notes} == {PASS_COUNT}
+
+
+def test_damaged_recovered_segment_keys_skip_no_pass(pool, open_device, run_released_device, tmp_path):
+    run_released_device("state", OLD_NOTES, 1000)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.train(1000)
+    [path] = tmp_path.glob("replacement/*/recovered-segment-keys")
+    path.write_bytes(bytes(8) + path.read_bytes()[3:])
+    del pool.acks[3:], pool.payloads[3:]
+    with open_device("replacement", OLD_NOTES, reset_on_divergence=True) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
