@@ -107,7 +107,6 @@ def build_reporter(server: Server) -> ServerReporter:
         trainer=SimpleNamespace(engine=SimpleNamespace(settings=settings)),
         network=SimpleNamespace(sent_bytes=0),
         front_end=SimpleNamespace(get_resident_bytes=int, count_connections=int),
-        has_pinned_checkpoint=bool,
     )
 
 

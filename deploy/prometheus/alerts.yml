@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "No running server holds data that cannot be recomputed ({{ $labels.kind }})."
 
+      - alert: SplittuneOverdueCheckpoint
+        expr: max by (job) (splittune_warnings{kind="overdue_checkpoint"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool cannot save a checkpoint; check the servers' free disk space."
+
       - alert: SplittuneQuality
         expr: >-
           max by (job, kind) (splittune_warnings{kind=~"regression|overfitting|outlying_device|outlying_site"}) > 0

@@ -19,13 +19,25 @@ from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.evaluation.corpus import read_corpus
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.model.definition import run_blocks
-from splittune.model.generation import score_sampled_notes
+from splittune.model.generation import sample_notes
 from splittune.model.numpy_operations import NumpyOperations
-from splittune.model.scoring import NoteScorer, load_tokenizer
+from splittune.model.scoring import NoteScorer, Score, group_segments, load_tokenizer, score_tokens
 from splittune.model.weight_arrays import load_base_arrays
 from splittune.protocol.messages import StepPayload
 
 ROUND_STEP_COUNT, STEP_TOKEN_COUNT = 32, 28
+
+
+def score_sampled_notes(settings, source, other):
+    """Return the scores of source and of other on about 2,000 tokens that source generates."""
+    notes = []
+    while sum(len(note) - 1 for note in notes) < 2048:
+        notes += sample_notes(settings, source, 128, seed=len(notes))
+    groups, architecture = list(group_segments(notes, 128)), settings.architecture
+    return [
+        Score.from_totals(np.concatenate([score_tokens(architecture, weights, group) for group in groups]))
+        for weights in (source, other)
+    ]
 
 
 class Model:

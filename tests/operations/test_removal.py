@@ -27,7 +27,7 @@ def build_status(zones, missing_step_count=0):
         state=JobState.TRAINING,
         servers=servers,
         copy_count=3,
-        pinned_checkpoint=None,
+        checkpoints=[],
         gap_confirming_member_ids=["stopped"],
     )
 
@@ -59,3 +59,17 @@ def test_steps_that_became_unreachable_after_the_last_survey_block_the_removal(
     arguments = build_status("aaa", known_count), holders, ["stopped"]
     assert (not list_removal_blockers(*arguments, accepts_missing_steps=True)) == is_removable
     assert (not list_removal_blockers(*arguments)) == (is_removable and not known_count)
+
+
+@pytest.mark.parametrize(
+    ("holder_ids", "expected_blockers"),
+    [("013", []), ("01", ["the checkpoint of version=7 has copy_count=2; expected 3"])],
+)
+def test_each_checkpoint_needs_its_copies(holder_ids, expected_blockers):
+    status = build_status("aaaa")
+    status.checkpoints = [
+        SimpleNamespace(version=7, is_pinned=False, holder_ids=[*holder_ids, "stopped"]),
+        SimpleNamespace(version=9, is_pinned=False, holder_ids=["1", "2", "3"]),
+    ]
+
+    assert list_removal_blockers(status, build_holders([["0", "1", "2"]]), ["stopped"]) == expected_blockers

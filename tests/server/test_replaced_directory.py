@@ -9,10 +9,8 @@ import pytest
 
 from splittune.protocol.status import HeldoutPoint
 from splittune.replication.adapters.disk import DirectoryDisk
-from splittune.server.automatic_pin import AutomaticPin
 from splittune.server.monitoring import curves
 from splittune.server.rehearsal.teacher_store import TEACHER_DIRECTORY_NAME, TeacherStore
-from tests.server.checkpoints.test_automatic_pin import FakeServices
 
 
 @pytest.fixture
@@ -38,19 +36,6 @@ def test_teacher_store_keeps_a_foreign_teacher(tmp_path, disk):
 
     with suppress(OSError):
         asyncio.run(store.update_teachers(1))
-
-    assert path.exists()
-
-
-def test_automatic_pin_keeps_a_foreign_candidate(tmp_path, disk, monkeypatch):
-    monkeypatch.setattr("splittune.server.automatic_pin.PinComparison", lambda _: None)
-    services = FakeServices(tmp_path / "data" / "checkpoints")
-    services.check_directory = disk.get_free_bytes
-    automatic_pin = AutomaticPin(services)
-    path = replace_directory(tmp_path / "data", "checkpoints/.candidate-1-0")
-
-    with suppress(OSError):
-        asyncio.run(automatic_pin._advance_pin())
 
     assert path.exists()
 

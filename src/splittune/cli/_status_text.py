@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
 from splittune.protocol.operator import DeviceStatus
 from splittune.protocol.status import (
     Distribution,
@@ -84,15 +84,16 @@ def format_pool_status(status: PoolStatus) -> str:
         f"{_format_bytes(counters.peer_sent_bytes)} between servers, "
         f"{_format_bytes(counters.disk_written_bytes)} to disk",
         "Pinned": _format_pin(status.pinned_checkpoint),
+        "Checkpoints": ", ".join(entry.name or str(entry.version) for entry in status.checkpoints) or "none",
     }
     if status.token_count is None:
-        summary |= dict.fromkeys(["First pass", "Pinned"], "-")
+        summary |= dict.fromkeys(["First pass", "Pinned", "Checkpoints"], "-")
     sections = [
-        _format_table(list(summary.items())),
-        _format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),
-        _format_table([_SITE_COLUMNS, *map(_format_site, status.sites)]) if status.sites else "",
-        _format_table([_QUALITY_COLUMNS, *map(_format_quality, status.sites)]) if status.sites else "",
-        _format_table([_OUTLIER_COLUMNS, *map(_format_outlier, health.outlying_devices)])
+        format_table(list(summary.items())),
+        format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),
+        format_table([_SITE_COLUMNS, *map(_format_site, status.sites)]) if status.sites else "",
+        format_table([_QUALITY_COLUMNS, *map(_format_quality, status.sites)]) if status.sites else "",
+        format_table([_OUTLIER_COLUMNS, *map(_format_outlier, health.outlying_devices)])
         if health.outlying_devices
         else "",
         "\n".join(f"WARNING {warning.kind}: {warning.message}" for warning in status.warnings),
@@ -109,7 +110,7 @@ def format_device_status(status: DeviceStatus) -> str:
         (ack.sequence, ack.step_number, ack.seed, f"{ack.scalar:.6g}", ack.scored_version, ack.staleness)
         for ack in status.recent_acks
     ]
-    return f"{summary}\n\n{_format_table([_ACK_COLUMNS, *rows])}" if rows else summary
+    return f"{summary}\n\n{format_table([_ACK_COLUMNS, *rows])}" if rows else summary
 
 
 def _format_pin(pinned: PinnedCheckpoint | None) -> str:
@@ -186,7 +187,7 @@ def _format_age(seconds: float | None, versions: int | None = None) -> str:
     return text if versions is None else f"{text} ({versions:,} versions)"
 
 
-def _format_table(rows: Sequence[Sequence[object]]) -> str:
+def format_table(rows: Sequence[Sequence[object]]) -> str:
     cells = [[str(value) for value in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)

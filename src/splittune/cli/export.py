@@ -24,7 +24,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
     parser.add_argument("--device-id", help="export this device's front instead of the base front")
-    parser.add_argument("--pinned", action="store_true", help="export the pinned checkpoint, not the latest")
+    selection = parser.add_mutually_exclusive_group()
+    selection.add_argument(
+        "--pinned", action="store_true", help="export the pinned checkpoint, not the latest"
+    )
+    selection.add_argument(
+        "--checkpoint", metavar="NAME_OR_VERSION", help="export one that `splittune checkpoints` lists"
+    )
     add_weights_argument(parser, "the weights to export (default: average, or with --pinned the pin's)")
     add_timeout_argument(parser)
     add_survivor_argument(parser)
@@ -65,7 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     # Later steps are excluded, so that the front and the back are from the same version.
     steps = [(ack.seed, ack.scalar) for ack in acks if ack.step_number <= checkpoint.step_count]
     front = replay_front(job.bundle_directory, steps)
-    if arguments.pinned:  # A successor inherits the current budget, which may be later than the pin.
+    if arguments.pinned or arguments.checkpoint:  # A successor inherits the current budget.
         checkpoint = msgspec.structs.replace(checkpoint, budget_changes=current.budget_changes)
     source = ExportSource.from_version(checkpoint, kind)
     write_model(job, back_weights, output_directory, front.weights, source)
@@ -102,10 +108,15 @@ def _download_checkpoint(
     for _ in range(_DOWNLOAD_ATTEMPT_COUNT):
         pinned = client.get_status().pinned_checkpoint if arguments.pinned else None
         kind = arguments.weights or (pinned.weights if pinned else WeightKind.AVERAGE)
-        with download_temporary_file(client, get_checkpoint_path(arguments.pinned, kind), directory) as path:
-            if not arguments.pinned or (pinned and hash_file(path) == pinned.sha256):
+        saved = None if arguments.checkpoint is None else client.find_checkpoint(arguments.checkpoint)
+        request_path = (
+            f"/checkpoint/{saved.version}" if saved else get_checkpoint_path(arguments.pinned, kind)
+        )
+        with download_temporary_file(client, request_path, directory) as path:
+            expected = saved or pinned
+            if hash_file(path) == expected.sha256 if expected else not arguments.pinned:
                 return map_checkpoint(path), kind
     raise SplittuneError(
-        f"none of {_DOWNLOAD_ATTEMPT_COUNT} downloads had the sha256 of the pinned checkpoint; "
+        f"none of {_DOWNLOAD_ATTEMPT_COUNT} downloads had the sha256 of the checkpoint; "
         "repeat the export with another --url"
     )

@@ -30,7 +30,7 @@ COMMAND_GROUPS = {
     "Try it": "demo up generate-notes",
     "Set up a job": "prepare enroll create-pool doctor compile-kernels",
     "Train": "serve device",
-    "Use the model": "export evaluate complete pin",
+    "Use the model": "export evaluate complete checkpoints pin",
     "Watch and control a pool": "status pause resume extend revoke limit-site check-removal",
     "Change a pool's durability": "set-durability shrink",
     "Manage certificates": "rotate-certificate issue-balancer-certificate issue-monitor-credential",

@@ -1,4 +1,4 @@
-"""Pin the current version as the checkpoint that completions use."""
+"""Pin the current version, or a kept checkpoint, as the one that completions use."""
 
 import argparse
 
@@ -11,10 +11,14 @@ from splittune.protocol.messages import WeightKind
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
+    selection = parser.add_mutually_exclusive_group()
+    selection.add_argument(
+        "--checkpoint", metavar="NAME_OR_VERSION", help="pin one that `splittune checkpoints` lists"
+    )
+    selection.add_argument(
         "--clear",
         action="store_true",
-        help="delete the pinned checkpoint; completions use the latest version",
+        help="remove the pin; completions use the latest version",
     )
     add_weights_argument(parser, "the weights that completions and exports use (default: average)")
     add_operator_arguments(parser)
@@ -26,7 +30,9 @@ def run_command(arguments: argparse.Namespace) -> int:
             result = client.execute_command(SetPinnedCheckpoint(None))
             print_result(arguments, result, "No checkpoint is pinned.")
         else:
-            checkpoint = client.pin_checkpoint(arguments.weights or WeightKind.AVERAGE)
+            reference = arguments.checkpoint
+            version = None if reference is None else client.find_checkpoint(reference).version
+            checkpoint = client.pin_checkpoint(arguments.weights or WeightKind.AVERAGE, version)
             text = f"Pinned version {checkpoint.version:,}. Completions use its {checkpoint.weights} weights."
             print_result(arguments, msgspec.structs.asdict(checkpoint), text)
     return 0

@@ -43,7 +43,7 @@ class PoolSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # Duration after which one disk or model operation counts as lagging. Default: six full rounds.
     lag_timeout_seconds: float | UnsetType = UNSET
     snapshot_interval_versions: int = 128
-    # Unless an operator pins a checkpoint, one that is 1 to 2 times this old stays pinned. 0 disables that.
+    # The training time between two generations of the checkpoints (journal/1380). 0 saves none.
     automatic_pin_seconds: float = 86_400.0
     # Under a backlog, a member computes this share of the tokens that it takes at the previous version,
     # instead of waiting for the update (journal/0243, 0390).

@@ -12,6 +12,7 @@ import msgspec
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding
+from splittune.protocol.checkpoint_catalog import MAX_GENERATION_COUNT
 
 # The activations of one round. A server takes no more tokens than fit: about 3,900 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5632 << 20
@@ -55,7 +56,6 @@ _TILE_SIDE, _MIN_COMPRESSED_SIDE = 512, 128  # As in `engine.tiles` and `engine.
 _MAX_RETAINED_UPDATE_COUNT = 3
 _DEFERRED_ROUND_COUNT = 3  # While a version is held. They have no momentum.
 _HOLDER_COUNT = 4  # Of each tile.
-_PIN_BYTES = 8  # An automatic pin and its successor.
 
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,7 +66,7 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     heap_bytes: int  # The part of memory_bytes that holds the updates of overlapping rounds.
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
     export_bytes: int  # The free space that a server needs in order to send a backup.
-    pin_bytes: int
+    checkpoint_bytes: int  # Every generation, the next one and a pin, as in a pool of up to 3.
 
     @property
     def spare_log_bytes(self) -> int:
@@ -87,7 +87,7 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
         return (
             f"up to {self.log_bytes / 1e9:,.1f} GB for the log "
             f"({share_bytes / 1e9:,.1f} GB with {LARGE_POOL_SERVER_COUNT} servers, or one fewer{spare}), "
-            f"{self.pin_bytes / 1e9:,.1f} GB for automatic pins, "
+            f"{self.checkpoint_bytes / 1e9:,.1f} GB for checkpoints, "
             f"and {self.export_bytes / 1e9:,.1f} GB during a backup"
         )
 
@@ -133,13 +133,14 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
     )
     # `LogWriter` enforces this bound. The further round is the first one of a new epoch.
     round_count = get_max_logged_round_count(settings.pool.snapshot_interval_versions) + 1
+    generation_count = MAX_GENERATION_COUNT + 1 if settings.pool.automatic_pin_seconds else 0
     return ServerCost(
         memory_bytes=round(memory_bytes),
         max_memory_bytes=round(max_memory_bytes),
         heap_bytes=open_round_count * update_bytes,
         log_bytes=2 * (_STATE_BYTES * weight_count + update_bytes) + round_count * update_bytes,
         export_bytes=weight_count * EXPORT_BYTES_PER_WEIGHT,
-        pin_bytes=weight_count * _PIN_BYTES,
+        checkpoint_bytes=weight_count * _STATE_BYTES * (generation_count + 1),
     )
 
 

@@ -35,7 +35,7 @@ class CheckpointFile:
         if kind not in self.weights:
             raise InvalidInputError(
                 f"the checkpoint of version={self.pool_version.version} has no {kind} weights; "
-                "one that the pool pinned automatically, or with release 0.2.0, has only the average"
+                "a pin of release 0.2.0, and an automatic one of a release before 0.4.0, has only the average"
             )
         return self.weights[kind]
 

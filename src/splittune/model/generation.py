@@ -1,4 +1,4 @@
-"""Samples notes from the unsplit model, and turns them into steps for rehearsal, or compares models on them.
+"""Samples notes from the unsplit model, and turns them into steps for rehearsal.
 
 With one BLAS thread, on one CPU type, the results are a pure function of the weights and the seed.
 """
@@ -10,7 +10,7 @@ from splittune.job.architecture import Architecture
 from splittune.job.settings import JobSettings
 from splittune.model.definition import run_back, run_blocks
 from splittune.model.numpy_operations import Array, NumpyOperations, compute_softmax
-from splittune.model.scoring import Score, group_segments, score_tokens
+from splittune.model.scoring import group_segments
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import StepPayload
 
@@ -18,7 +18,6 @@ _MAX_BATCH_NOTE_COUNT = 128
 _MAX_CACHE_BYTES = 512 << 20  # Of a batch's keys and values.
 _MAX_NOTE_TOKENS = 64
 _MAX_STEP_TOKENS = 128
-_COMPARISON_TOKEN_COUNT = 2048
 _FLOAT_BYTES = 4
 
 
@@ -63,18 +62,6 @@ def sample_notes(settings: JobSettings, weights: WeightSource, note_count: int, 
         for index, cache in enumerate(caches):  # In place, because a second list would double the memory.
             caches[index] = cache[:, :, token_ids != end_of_text_id]
     return [np.array(note, np.int32) for note in notes]
-
-
-def score_sampled_notes(settings: JobSettings, source: WeightSource, other: WeightSource) -> list[Score]:
-    """Return the scores of source and of other on the same notes, which source generates."""
-    architecture, notes = settings.architecture, list[TokenIds]()
-    while sum(len(note) - 1 for note in notes) < _COMPARISON_TOKEN_COUNT:
-        notes += sample_notes(settings, source, _count_batch_notes(architecture), seed=len(notes))
-    groups = list(group_segments(notes, _MAX_STEP_TOKENS))
-    return [
-        Score.from_totals(np.concatenate([score_tokens(architecture, weights, group) for group in groups]))
-        for weights in (source, other)
-    ]
 
 
 def estimate_generation_bytes(settings: JobSettings) -> int:

@@ -12,18 +12,20 @@ import msgspec
 import numpy as np
 
 from splittune.common.credentials import Credential, Role, read_credential
-from splittune.common.errors import SplittuneError
+from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.names import normalize_name
 from splittune.model.checkpoint_files import decode_pool_version
 from splittune.model.tensor_files import decode_header
 from splittune.operations.seen_positions import SeenPositions
 from splittune.protocol.access import AccessRules
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
 from splittune.protocol.connection import (
     PROGRESS_HEADERS,
     ConnectionFailedError,
     PoolConnection,
     UntrustedServerError,
 )
-from splittune.protocol.control import Command, PinnedCheckpoint, SetAccessConfirmed
+from splittune.protocol.control import Command, SetAccessConfirmed
 from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection, WeightKind
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
@@ -39,7 +41,7 @@ from splittune.protocol.operator import (
     Position,
     ShrinkRequest,
 )
-from splittune.protocol.status import JobState, PoolStatus
+from splittune.protocol.status import CheckpointStatus, JobState, PoolStatus
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.protocol.stored_steps import StoredSteps
 
@@ -193,9 +195,30 @@ class OperatorClient:
         """Pass the body of `GET path` to consume_body in chunks. Each attempt calls it anew."""
         self._send_request("GET", path, consume_body=consume_body)
 
-    def pin_checkpoint(self, weights: WeightKind = WeightKind.AVERAGE) -> PinnedCheckpoint:
-        """Pin the current version. From then on, predictions use its weights of that kind by default."""
-        query = urlencode({"after_version": self.get_version().version, "weights": weights})
+    def list_checkpoints(self) -> list[CheckpointStatus]:
+        status = self.get_status()
+        if status.token_count is None:
+            raise OperatorUnavailableError("no reachable server has the pool's latest version")
+        return status.checkpoints
+
+    def find_checkpoint(self, reference: str) -> CheckpointStatus:
+        """Return the checkpoint whose name or version is reference. Raises InvalidInputError."""
+        self.get_version()  # The status of that server is then current.
+        checkpoints, reference = self.list_checkpoints(), normalize_name(reference)
+        for entry in checkpoints:
+            if reference and reference in (entry.name, str(entry.version), f"{entry.version:,}"):
+                return entry
+        known = ", ".join(f"{e.version} ({e.name})" if e.name else str(e.version) for e in checkpoints)
+        raise InvalidInputError(
+            f"no checkpoint has the name or version {reference!r}; the pool keeps {known or 'none'}"
+        )
+
+    def pin_checkpoint(
+        self, weights: WeightKind = WeightKind.AVERAGE, version: int | None = None
+    ) -> PinnedCheckpoint:
+        """Pin a kept checkpoint, or the current version. Predictions then use its weights of that kind."""
+        selection = {} if version is None else {"version": version}
+        query = urlencode({"after_version": self.get_version().version, "weights": weights, **selection})
         return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:

@@ -153,7 +153,7 @@ def check_disk_space(data_directory: Path, job: JobDirectory, *, is_single_serve
     )
     if free_bytes < cost.get_log_bytes(1 if is_single_server else LARGE_POOL_SERVER_COUNT):
         return Severity.ERROR, message
-    required_bytes = cost.log_bytes + cost.pin_bytes + cost.export_bytes + _HISTORY_RESERVE_BYTES
+    required_bytes = cost.log_bytes + cost.checkpoint_bytes + cost.export_bytes + _HISTORY_RESERVE_BYTES
     return Severity.WARNING if free_bytes < required_bytes else Severity.OK, message
 
 

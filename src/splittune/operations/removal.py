@@ -28,8 +28,10 @@ def list_removal_blockers(
     missing_counts = [f.missing_step_count for _, f in members if f.missing_step_count is not None]
     groups = ([s.zone for s in others if s.member_id in group] for group in history_holders.groups)
     holder_zones = [("step history", zones) for zones in groups]
-    if status.pinned_checkpoint:
-        holder_zones.append(("pinned checkpoint", [zone for zone, f in members if f.has_pinned_checkpoint]))
+    for entry in status.checkpoints:
+        zones = [s.zone for s in others if s.member_id in entry.holder_ids and s.state == MemberState.SERVING]
+        name = "pinned checkpoint" if entry.is_pinned else f"checkpoint of version={entry.version}"
+        holder_zones.append((name, zones))
     # The status also counts the servers that have been silent for less than the peer timeout.
     copy_count = min(status.copy_count, history_holders.copy_count)
     if copy_count < policy.min_copy_count:

@@ -12,6 +12,14 @@ import msgspec
 from msgspec.structs import replace
 
 from splittune.common.names import normalize_name
+from splittune.protocol.checkpoint_catalog import (
+    MAX_NAMED_COUNT,
+    CheckpointCatalog,
+    GenerationTimer,
+    PinnedCheckpoint,
+    SavedCheckpoint,
+    build_pin_catalog,
+)
 from splittune.protocol.messages import WeightKind
 
 # Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
@@ -57,18 +65,54 @@ class RecordRollback(_Command, frozen=True, kw_only=True, tag="record_rollback")
     suspends_access: bool = True
 
 
-# The ledger's digest covers this encoding, so a pin of release 0.2.0 must keep its bytes.
-class PinnedCheckpoint(msgspec.Struct, frozen=True, omit_defaults=True):
-    version: int
-    sha256: str
-    weights: WeightKind = WeightKind.AVERAGE  # Those that completions and exports use by default.
-    is_automatic: bool = False  # Completions ignore it; see `server.automatic_pin`.
-
-
 class SetPinnedCheckpoint(_Command, frozen=True, tag="set_pinned_checkpoint"):
+    """An operator's request to clear the pin, which a server commits as `PinCheckpoint`.
+
+    The logs of releases before 0.4.0 contain it. It leaves the catalog unset, so their digests hold.
+    """
+
     checkpoint: PinnedCheckpoint | None
 
 
+class PinCheckpoint(_Command, frozen=True, tag="pin_checkpoint"):
+    checkpoint: SavedCheckpoint | None  # None clears an operator's pin.
+    weights: WeightKind = WeightKind.AVERAGE
+    is_new: bool = False  # Adds checkpoint to the catalog.
+
+
+class NameCheckpoint(_Command, frozen=True, tag="name_checkpoint"):
+    version: int
+    name: str
+
+
+class DeleteCheckpoint(_Command, frozen=True, tag="delete_checkpoint"):
+    version: int
+
+
+class AdvanceGenerationTimer(_Command, frozen=True, tag="advance_generation_timer"):
+    seconds: float
+    is_failure: bool = False
+
+
+class AddGeneration(_Command, frozen=True, tag="add_generation"):
+    checkpoint: SavedCheckpoint
+
+
+class DropGeneration(_Command, frozen=True, tag="drop_generation"):
+    """A duplicate has no effect, so it needs no after_version."""
+
+    version: int
+    successor_version: int  # Of the generation whose copies the sender has confirmed.
+
+
+CatalogCommand = (
+    PinCheckpoint
+    | NameCheckpoint
+    | DeleteCheckpoint
+    | AdvanceGenerationTimer
+    | AddGeneration
+    | DropGeneration
+)
 Command = (
     SetPaused
     | SetTokenBudget
@@ -77,6 +121,7 @@ Command = (
     | SetAccessConfirmed
     | SetPinnedCheckpoint
     | RecordRollback
+    | CatalogCommand
 )
 
 
@@ -85,7 +130,7 @@ class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     is_paused: bool = False
     revoked_device_ids: Set[str] = frozenset()
     site_steps_per_second: dict[str, float] = msgspec.field(default_factory=dict)
-    pinned_checkpoint: PinnedCheckpoint | None = None
+    pinned_checkpoint: PinnedCheckpoint | None = None  # Automatic only while checkpoint_catalog is unset.
     # The revocations come from a backup or a previous job and may be incomplete, so no device is served.
     is_access_unconfirmed: bool = False
     command_versions: dict[str, int] = msgspec.field(default_factory=dict)  # By `get_value_keys`.
@@ -93,6 +138,23 @@ class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     # last rollback was recorded. Unlike a counter, it also increases over a rollback that erases that record.
     timeline: int = 0
     rollback_evidence: str = ""  # Proves a rollback that no operator has confirmed yet.
+    # Unset, and thus absent from the ledger's digest, until the first `CatalogCommand`. See `get_catalog`.
+    checkpoint_catalog: CheckpointCatalog | msgspec.UnsetType = msgspec.UNSET
+
+
+def get_catalog(control: JobControl) -> CheckpointCatalog:
+    """Return the catalog. An automatic pin of a release before 0.4.0 is its generation 0."""
+    if control.checkpoint_catalog is not msgspec.UNSET:
+        return control.checkpoint_catalog
+    return build_pin_catalog(control.pinned_checkpoint)
+
+
+def get_pinned_checkpoint(control: JobControl) -> PinnedCheckpoint | None:
+    """Return an operator's pin, or else the generation before the newest, or else the only one."""
+    if control.pinned_checkpoint or not (generations := get_catalog(control).list_generations()):
+        return control.pinned_checkpoint
+    entry = generations[-2:][0]
+    return PinnedCheckpoint(entry.version, entry.sha256, is_automatic=True)
 
 
 def normalize_control(control: JobControl) -> JobControl:
@@ -109,6 +171,8 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
     """Return the job state after command, which the round that produces version contains."""
     if isinstance(command, RecordRollback):
         return _record_rollback(control, command, version)
+    if describe_conflict(control, command):
+        return control
     if command.after_version is None:
         return _set_values(control, command)
     if command.after_version >= version:  # It was read from another pool, such as the one before a restore.
@@ -128,7 +192,30 @@ def is_command_in_effect(control: JobControl, command: Command) -> bool:
     """Return whether control has every value that command sets."""
     if isinstance(command, SetRevoked):
         return all((name in control.revoked_device_ids) == command.is_revoked for name in command.device_ids)
-    return _set_values(control, command) == control
+    return not describe_conflict(control, command) and _set_values(control, command) == control
+
+
+def describe_conflict(control: JobControl, command: Command) -> str:
+    """Return why the catalog refuses command, or an empty string."""
+    catalog, pinned = get_catalog(control), control.pinned_checkpoint
+    match command:
+        case AddGeneration() | DropGeneration() | DeleteCheckpoint() if control.rollback_evidence:
+            return "the pool saves and deletes no checkpoint while it is stopped by a rollback"
+        case DeleteCheckpoint(version) if pinned and not pinned.is_automatic and pinned.version == version:
+            return f"{version=} is pinned; pin another checkpoint, or run `splittune pin --clear`"
+        case (
+            NameCheckpoint(version)
+            | PinCheckpoint(SavedCheckpoint(version=version), is_new=False)
+            | DropGeneration(successor_version=version)
+        ) if not catalog.get_checkpoint(version):
+            return f"the pool keeps no checkpoint of {version=}"
+        case NameCheckpoint(version, name):
+            others = {e.name: e.version for e in catalog.checkpoints if e.name and e.version != version}
+            if name in others:
+                return f"{name=} belongs to the checkpoint of version={others[name]}"
+            if len(others) >= MAX_NAMED_COUNT:
+                return f"at most {MAX_NAMED_COUNT} checkpoints can have a name; delete one first"
+    return ""
 
 
 def _record_rollback(control: JobControl, command: RecordRollback, version: int) -> JobControl:
@@ -156,6 +243,12 @@ def get_value_keys(command: Command) -> list[str]:
             return [f"device:{device_id}" for device_id in device_ids]
         case SetSiteLimit(site):
             return [f"site:{site}"]
+        case PinCheckpoint():
+            return get_value_keys(SetPinnedCheckpoint(None))
+        case NameCheckpoint(version) | DeleteCheckpoint(version):
+            return [f"checkpoint:{version}"]
+        case AdvanceGenerationTimer() | AddGeneration():
+            return ["generation_timer"]
         case _:
             return [str(command.__struct_config__.tag)]
 
@@ -183,3 +276,41 @@ def _set_values(control: JobControl, command: Command) -> JobControl:
             return replace(control, pinned_checkpoint=checkpoint)
         case RecordRollback():
             raise AssertionError("RecordRollback sets no value of its own")
+        case _:
+            return _update_catalog(control, command)
+
+
+def _update_catalog(control: JobControl, command: CatalogCommand) -> JobControl:
+    catalog, pinned = get_catalog(control), control.pinned_checkpoint
+    timer, entries = catalog.timer, {entry.version: entry for entry in catalog.checkpoints}
+    pinned = None if pinned and pinned.is_automatic else pinned
+    match command:
+        case PinCheckpoint(None):
+            pinned = None
+        case PinCheckpoint(SavedCheckpoint() as checkpoint, weights):
+            entry = entries.setdefault(checkpoint.version, checkpoint)
+            pinned = PinnedCheckpoint(entry.version, entry.sha256, weights)
+        case NameCheckpoint(version, name):
+            entries[version] = replace(entries[version], name=name)
+        case DeleteCheckpoint(version):
+            entries.pop(version, None)
+        case AdvanceGenerationTimer(seconds, is_failure):
+            timer = replace(
+                timer,
+                elapsed_seconds=timer.elapsed_seconds + seconds,
+                failure_count=timer.failure_count + is_failure,
+            )
+        case AddGeneration(checkpoint):
+            timer = GenerationTimer(timer.generation_count + 1, checkpoint.step_count or 0)
+            entry = entries.get(checkpoint.version, checkpoint)
+            entries[entry.version] = replace(entry, generation=timer.generation_count)
+        case DropGeneration(version) if version in entries:
+            entries[version] = replace(entries[version], generation=None)
+    checkpoints = tuple(
+        entry
+        for version, entry in sorted(entries.items())
+        if entry.generation is not None or entry.name or (pinned and pinned.version == version)
+    )
+    return replace(
+        control, pinned_checkpoint=pinned, checkpoint_catalog=CheckpointCatalog(checkpoints, timer)
+    )

@@ -6,6 +6,7 @@
 | `GET /version`                              | `PoolVersion`, linearizable                          |
 | `GET /checkpoint[?weights=KIND]`            | see `model.checkpoint_files`; linearizable           |
 | `GET /checkpoint/pinned`                    | the pinned checkpoint, likewise                      |
+| `GET /checkpoint/VERSION`                   | one of `PoolStatus.checkpoints`, likewise            |
 | `POST /checkpoint/pinned?after_version=N`   | `PinnedCheckpoint`; pins the current version         |
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
@@ -24,7 +25,7 @@ A command and a pin carry after_version, which the client reads from `GET /versi
 They get the rejection `conflict` if another command has since set the same value differently.
 
 A checkpoint has both kinds of weights, unless `weights` selects one. A pin always has both, and
-`&weights=KIND` selects its default.
+`&weights=KIND` selects its default. `&version=N` pins a checkpoint that the pool keeps.
 
 `/steps` refuses a range with a record that no reachable server holds; `&skip_missing=true` omits it.
 

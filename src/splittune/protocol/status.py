@@ -8,7 +8,7 @@ from enum import StrEnum
 
 import msgspec
 
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
 
 
 class Distribution(msgspec.Struct, frozen=True, kw_only=True):
@@ -174,6 +174,7 @@ class WarningKind(StrEnum):
     LOW_HISTORY_COPY_COUNT = "low_history_copy_count"
     MISSING_HISTORY = "missing_history"
     MISSING_CHECKPOINT = "missing_checkpoint"
+    OVERDUE_CHECKPOINT = "overdue_checkpoint"
     ACCESS_UNCONFIRMED = "access_unconfirmed"
     ROLLBACK = "rollback"
 
@@ -188,6 +189,19 @@ class JobState(StrEnum):
     PAUSED = "paused"
     FINISHED = "finished"
     UNAVAILABLE = "unavailable"  # The server is not serving.
+
+
+class CheckpointStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The fields of a `SavedCheckpoint`, and two more."""
+
+    version: int
+    sha256: str
+    step_count: int | None
+    unix_time: float | None
+    generation: int | None
+    name: str
+    is_pinned: bool  # By an operator.
+    holder_ids: list[str]  # The reachable servers with a durable copy.
 
 
 class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -206,6 +220,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     device_count: int | None  # Devices with at least one acked step.
     revoked_device_count: int | None
     pinned_checkpoint: PinnedCheckpoint | None
+    checkpoints: list[CheckpointStatus] = []  # By ascending version. Empty if token_count is None.
     max_staleness_versions: int
     copy_count: int | None
     # The durability policy: the pool refuses steps while it has fewer members, or members in fewer zones.

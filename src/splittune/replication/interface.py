@@ -122,7 +122,7 @@ class StepSource(Protocol):
 
 class MemberState(StrEnum):
     CATCHING_UP = "catching_up"
-    COPYING_HISTORY = "copying_history"  # The step history or the pinned checkpoint, before it may join.
+    COPYING_HISTORY = "copying_history"  # The step history or checkpoints, before it may join.
     JOINING = "joining"
     RECONFIGURING = "regrouping"
     SERVING = "serving"

@@ -39,6 +39,7 @@ from splittune.replication.interface import (
 from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
 from splittune.replication.lineage.read_quorum import wait_for_read_quorum
 from splittune.replication.lineage.report_checks import wait_until_reports_checked
+from splittune.replication.membership.checkpoint_copies import CheckpointCopies
 from splittune.replication.membership.copies import count_copies
 from splittune.replication.membership.history_handover import hand_over_history, wait_until_history_checked
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
@@ -209,9 +210,13 @@ class Member:
         """Raise OSError unless the data directory is one that this member has accepted."""
         await self._context.disk.check_marker()
 
-    def set_checkpoint_probe(self, has_pinned_checkpoint: Callable[[], bool]) -> None:
-        """Register a fast test for a durable copy of the pinned checkpoint, on which joining can depend."""
-        self._supervisor.has_pinned_checkpoint = has_pinned_checkpoint
+    def set_checkpoint_probe(self, list_versions: Callable[[], frozenset[int]]) -> None:
+        """Register a fast call for the checkpoints with a durable local copy. Joining can depend on them."""
+        self._supervisor.list_checkpoint_versions = list_versions
+
+    def get_checkpoint_copies(self) -> CheckpointCopies:
+        heartbeats = [*self._context.peers.get_heartbeats().values(), self._supervisor.build_heartbeat()]
+        return CheckpointCopies(heartbeats, self._context.info.member_id)
 
     def leave(self) -> None:
         """Leave at a round boundary. `run` returns once the others hold this member's copies."""
@@ -555,7 +560,7 @@ class Member:
         await hand_over_history(
             context,
             self.history_repair.settled_server_count,
-            lambda: context.disk.is_readable and self._supervisor.has_pinned_checkpoint(),
+            lambda: self._supervisor.list_checkpoint_versions() if context.disk.is_readable else frozenset(),
         )
         if self.ledger.version:  # `SnapshotWriter` needs the version that was committed without this member.
             await context.signal.wait_until(

@@ -1,4 +1,4 @@
-"""Delays a planned stop while other servers still copy the step history or the pinned checkpoint.
+"""Delays a planned stop while other servers still copy the step history or an operator's pin.
 
 The server keeps serving meanwhile. Once it has left, `hand_over_history` waits for its own share's copies.
 """
@@ -19,11 +19,13 @@ _LOG_INTERVAL_SECONDS = 30.0
 
 
 async def wait_for_history_copies(services: Services) -> None:
-    """Return once enough other servers have their shares and the checkpoint, or this one cannot help."""
+    """Return once enough other servers have their shares and the pin, or this one cannot help."""
     next_log_time, deadline = 0.0, time.monotonic() + SPARE_COPY_TIMEOUT_SECONDS
     while services.member.get_status().state not in (MemberState.CATCHING_UP, MemberState.COPYING_HISTORY):
         own_figures = services.status.reporter.build_report().figures
-        if services.member.history_repair.gaps is None and not own_figures.has_pinned_checkpoint:
+        pinned = services.member.ledger.control.pinned_checkpoint
+        has_pin = own_figures.has_pinned_checkpoint and pinned is not None and not pinned.is_automatic
+        if services.member.history_repair.gaps is None and not has_pin:
             break
         servers = (await services.status.collect_local_status()).servers
         # A server with a failed disk will copy nothing.
@@ -33,7 +35,7 @@ async def wait_for_history_copies(services: Services) -> None:
         if not services.member.is_serving and not copying_ids:
             break
         has_copy_by_id = dict.fromkeys(copying_ids, False) | {
-            server.member_id: _has_copies(server.figures, own_figures)
+            server.member_id: _has_copies(server.figures, own_figures, has_pin)
             for server in servers
             if server.figures
             and server.member_id != services.info.member_id
@@ -55,19 +57,22 @@ async def wait_for_history_copies(services: Services) -> None:
                 member_ids,
             )
         await asyncio.sleep(_POLL_SECONDS)
-    if services.status.reporter.build_report().figures.has_pinned_checkpoint:
+    copies, own_id = services.member.get_checkpoint_copies(), services.info.member_id
+    if any(
+        copies.list_holder_ids(version) == [own_id] for version in services.checkpoints.list_held_versions()
+    ):
         _logger.warning(
-            "no other server has confirmed a copy of the pinned checkpoint; keep this data directory until "
+            "no other server has confirmed a copy of some checkpoint; keep this data directory until "
             "`splittune check-removal %s` succeeds",
             services.info.member_id,
         )
 
 
-def _has_copies(figures: ServerMetrics, own_figures: ServerMetrics) -> bool:
-    """Return whether a peer has copied its share of the history, and the checkpoint if this server has it."""
+def _has_copies(figures: ServerMetrics, own_figures: ServerMetrics, has_pin: bool) -> bool:
+    """Return whether a peer has copied its share of the history, and the pin if this server has it."""
     has_history = (
         figures.has_full_history
         or figures.missing_step_count is not None
         or own_figures.missing_step_count is None
     )
-    return has_history and figures.has_pinned_checkpoint >= own_figures.has_pinned_checkpoint
+    return has_history and figures.has_pinned_checkpoint >= has_pin

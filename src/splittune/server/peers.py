@@ -1,4 +1,4 @@
-"""Requests to the operator API of other servers, for status reports and pinned checkpoints.
+"""Requests to the operator API of other servers, for status reports and checkpoints.
 
 They go through the peer port, since a server's advertised URL may belong to a load balancer.
 """

@@ -32,8 +32,8 @@ from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
 from splittune.server.api.metrics import build_metrics_route
 from splittune.server.api.operator_api import OperatorApi
-from splittune.server.automatic_pin import AutomaticPin
 from splittune.server.certificate_watcher import watch_certificate
+from splittune.server.checkpoints.generations import GenerationKeeper
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
@@ -102,6 +102,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
         services = await stack.enter_async_context(open_services(config, settings, secrets, front_end))
         backend = await stack.enter_async_context(_open_backend(services))
         stack.push_async_callback(front_end.close)  # Calls must end before the services close.
+        keeper = GenerationKeeper(services.member, services.replicator, settings.pool.automatic_pin_seconds)
         coroutines: list[Coroutine[Any, Any, None]] = [
             front_end.serve_calls(backend),
             watch_certificate(
@@ -110,11 +111,11 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
             _run_member(services, start_exit_timer),
             services.steps.poll_member(),
             services.steps.rollback_detector.commit_evidence_forever(services.metadata),
-            services.checkpoints.maintain_files(),
+            services.replicator.maintain_files(),
             retire_predecessor(
                 read_access_rules(config.job.path).predecessor_ids, services.member, config.metadata
             ),
-            run_isolated("the automatic pin", AutomaticPin(services).maintain_pin),
+            run_isolated("keeping the generations of the checkpoints", keeper.maintain_generations),
             RehearsalService(
                 FrontLoader(config.job),
                 config.data_directory,

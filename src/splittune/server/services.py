@@ -27,8 +27,9 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
-from splittune.server.checkpoints.pins import CheckpointStore
 from splittune.server.checkpoints.prediction import Predictor
+from splittune.server.checkpoints.replicator import CheckpointReplicator
+from splittune.server.checkpoints.store import CheckpointStore
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
@@ -60,6 +61,7 @@ class Services:
     steps: StepService
     reader: PoolReader
     checkpoints: CheckpointStore
+    replicator: CheckpointReplicator
     predictor: Predictor
     heldout_curve: HeldoutCurve
     status: StatusCollector
@@ -144,8 +146,7 @@ async def open_services(
             trainer=trainer,
             network=network,
             front_end=front_end,
-            has_pinned_checkpoint=checkpoints.has_pinned_file,
-            list_checkpoint_sha256s=checkpoints.list_durable_sha256s,
+            list_checkpoint_sha256s=checkpoints.list_held_sha256s,
         )
         heldout_curve = HeldoutCurve(metadata)
         yield Services(
@@ -161,6 +162,7 @@ async def open_services(
             steps=StepService(pool, member, scheduler, statistics),
             reader=reader,
             checkpoints=checkpoints,
+            replicator=CheckpointReplicator(member, checkpoints, pool.get_request_timeout_seconds()),
             predictor=Predictor(settings, member, reader, checkpoints, executor),
             heldout_curve=heldout_curve,
             status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),

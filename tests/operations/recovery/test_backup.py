@@ -10,7 +10,7 @@ from splittune.device import Device, DeviceOptions
 from splittune.device.client import RejectedError
 from splittune.device.replay.front import replay_front
 from splittune.operations.recovery.backup import verify_backup
-from splittune.protocol.control import SetAccessConfirmed, SetPaused, SetRevoked
+from splittune.protocol.control import NameCheckpoint, SetAccessConfirmed, SetPaused, SetRevoked
 from tests.support.backups import load_state, load_tiles
 from tests.support.models import SAMPLE_NOTES
 from tests.support.raw_devices import RawDevice
@@ -45,6 +45,7 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
     deployment = create_deployment(server_count=4, device_count=3)
     deployment.start_training()
     with deployment.create_client() as client:
+        client.execute_command(NameCheckpoint(client.pin_checkpoint().version, "first"))
         client.pin_checkpoint()
         client.execute_command(SetRevoked(["stolen"]))
         deployment.wait_for_progress()
@@ -59,11 +60,14 @@ def test_restored_pool_continues_as_if_it_had_not_stopped(create_deployment, tmp
         assert run_restore(deployment, tmp_path / "backup") == 0
         deployment.start_servers()
 
+    with deployment.create_client() as client:
         run_backup(deployment, tmp_path / "second-backup")
         tiles = read_tiles(tmp_path / "backup")
         assert read_tiles(tmp_path / "second-backup") == tiles
         assert all(load_tiles(tmp_path / "second-backup")[2])  # Each tile has an optimizer state.
         assert client.download_checkpoint(is_pinned=True) == pinned
+        name = f"checkpoints/{client.find_checkpoint('first').version}.safetensors"
+        assert (tmp_path / "second-backup" / name).read_bytes() == (tmp_path / "backup" / name).read_bytes()
         assert client.get_device_status("stolen").is_revoked
         client.execute_command(SetAccessConfirmed())
         client.execute_command(SetPaused(False))

@@ -16,7 +16,8 @@ from splittune.model.preparation.export_source import read_export_source
 from splittune.model.transformer import TorchOperations
 from splittune.operations.client import OperatorClient, OperatorRejectedError
 from splittune.operations.enrollment import enroll_devices
-from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
+from splittune.protocol.control import DropGeneration, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
 from splittune.protocol.messages import PredictRequest
 from tests.support.raw_devices import retry_refusals
 
@@ -191,6 +192,7 @@ def test_revoke_normalizes_ids_and_names_those_without_a_step(operator, run_cli,
         (SetTokenBudget(2**70), "token_budget="),
         (SetSiteLimit("dock", -1.0), "steps_per_second=-1.0"),
         (SetPinnedCheckpoint(PinnedCheckpoint(1, "../other")), "checkpoint must be null"),
+        (DropGeneration(1, 2), "only a server"),
     ],
 )
 def test_invalid_command_is_rejected(operator, command, expected_text):
@@ -203,7 +205,15 @@ def test_invalid_command_is_rejected(operator, command, expected_text):
     [
         *(
             f"GET /{path}"
-            for path in ("status", "version", "checkpoint", "checkpoint/pinned", "steps", "acks")
+            for path in (
+                "status",
+                "version",
+                "checkpoint",
+                "checkpoint/pinned",
+                "checkpoint/1",
+                "steps",
+                "acks",
+            )
         ),
         *("GET /device", "GET /internal/report", "POST /commands", "POST /checkpoint/pinned"),
         *(f"{method} /internal/checkpoints/{'0' * 64}" for method in ("GET", "PUT")),

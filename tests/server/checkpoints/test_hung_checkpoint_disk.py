@@ -7,9 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
+from splittune.protocol.control import JobControl
 from splittune.protocol.messages import WeightKind
-from splittune.server.checkpoints import pins as checkpoints
+from splittune.server.checkpoints import store as checkpoints
 
 PIN = PinnedCheckpoint(1, "0" * 64)
 
@@ -21,11 +22,11 @@ class HungServer:
 
     def __init__(self, directory):
         self.has_hung, self.is_thawed = threading.Event(), threading.Event()
-        self.ledger = SimpleNamespace(control=SimpleNamespace(pinned_checkpoint=PIN))
+        self.ledger = SimpleNamespace(control=JobControl(token_budget=1, pinned_checkpoint=PIN))
         self.store = checkpoints.CheckpointStore(directory, self, self, None, 1.0, None)
 
     def set_checkpoint_probe(self, probe):
-        self.has_pinned_checkpoint = probe
+        self.list_durable_versions = probe
 
     def hang(self, *arguments):
         self.has_hung.set()
@@ -89,7 +90,7 @@ def test_pin_is_copied_to_the_disk_that_replaces_a_hung_one(server, monkeypatch)
 
     server.run_scenario(fetch_twice())
 
-    assert server.has_pinned_checkpoint()
+    assert server.list_durable_versions()
 
 
 def test_sync_that_ends_after_a_replacement_is_no_copy(server):
@@ -104,4 +105,4 @@ def test_sync_that_ends_after_a_replacement_is_no_copy(server):
 
     server.run_scenario(replace_during_sync())
 
-    assert not server.has_pinned_checkpoint()
+    assert not server.list_durable_versions()

@@ -12,13 +12,18 @@ import pytest
 from splittune.cli.main import main
 from splittune.common.durability import hash_file
 from splittune.operations import downloads
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
+from splittune.protocol.control import JobControl
+from splittune.protocol.durability import DurabilityPolicy
 from splittune.protocol.messages import WeightKind
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.interface import PoolUnavailableError
-from splittune.server.checkpoints.pins import CheckpointStore
+from splittune.server.checkpoints.replicator import CheckpointReplicator
+from splittune.server.checkpoints.store import CheckpointStore
 from tests.server.api.test_operator_api import predict_token
 from tests.server.test_process import wait_until
+
+READER = SimpleNamespace(weight_bytes=50)
 
 
 def pin_checkpoint(pool, operator):
@@ -97,11 +102,11 @@ def create_store(tmp_path, content, pinned_checkpoint, requests):
         set_checkpoint_probe=lambda _: None,
         check_directory=lambda: asyncio.sleep(0),
         get_status=lambda: SimpleNamespace(member_id="a", members=servers[1:], registered_members=servers),
-        ledger=SimpleNamespace(control=SimpleNamespace(pinned_checkpoint=pinned_checkpoint)),
+        ledger=SimpleNamespace(control=JobControl(token_budget=1, pinned_checkpoint=pinned_checkpoint)),
     )
-    peers, reader = SimpleNamespace(send_request=send_request), SimpleNamespace(weight_bytes=50)
+    peers = SimpleNamespace(send_request=send_request)
     cost = SimpleNamespace(get_log_bytes=lambda member_count: 2000 // member_count)
-    return CheckpointStore(tmp_path / "checkpoints", member, reader, peers, 1.0, cost)
+    return CheckpointStore(tmp_path / "checkpoints", member, READER, peers, 1.0, cost)
 
 
 def test_peer_with_an_empty_copy_is_asked_to_repair_it(tmp_path):
@@ -133,36 +138,38 @@ def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
     assert store.get_path(sha256).exists() == is_copied
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_files_expire_only_in_the_own_data_directory(tmp_path, is_replaced):
+@pytest.mark.parametrize("obstacle", ["", "replacement", "rollback"])
+def test_files_expire_only_in_the_own_data_directory_and_not_after_a_rollback(tmp_path, obstacle):
     path = tmp_path / "data" / "checkpoints" / "old.safetensors"
     with contextlib.closing(DirectoryDisk(tmp_path / "data")) as disk:
         member = SimpleNamespace(
             set_checkpoint_probe=lambda _: None,
+            is_serving=True,
+            get_rollback_evidence=lambda: obstacle == "rollback",
             wait_until_current=lambda: asyncio.sleep(0),
             check_directory=disk.get_free_bytes,
-            ledger=SimpleNamespace(control=SimpleNamespace(pinned_checkpoint=None)),
+            ledger=SimpleNamespace(control=JobControl(token_budget=1, pinned_checkpoint=None)),
         )
-        store = CheckpointStore(path.parent, member, None, None, 1.0, None)
-        if is_replaced:
+        store = CheckpointStore(path.parent, member, READER, None, 1.0, None)
+        if obstacle == "replacement":
             (tmp_path / "data").rename(tmp_path / "own")
         path.parent.mkdir(parents=True)
         path.touch()
         os.utime(path, (0, 0))
 
         with contextlib.suppress(OSError):
-            asyncio.run(store._delete_expired_file())
+            asyncio.run(store.delete_expired_files())
 
-    assert path.exists() == is_replaced
+    assert path.exists() == bool(obstacle)
 
 
 def test_pin_is_no_copy_after_the_replacement_of_its_directory(tmp_path):
-    probes, control = [], SimpleNamespace(pinned_checkpoint=PinnedCheckpoint(1, "0" * 64))
+    probes, control = [], JobControl(token_budget=1, pinned_checkpoint=PinnedCheckpoint(1, "0" * 64))
     member = SimpleNamespace(
         set_checkpoint_probe=probes.append, replacement_observers=[], ledger=SimpleNamespace(control=control)
     )
     (tmp_path / f"{control.pinned_checkpoint.sha256}.safetensors").touch()
-    asyncio.run(CheckpointStore(tmp_path, member, None, None, 60.0, None).load_files())
+    asyncio.run(CheckpointStore(tmp_path, member, READER, None, 60.0, None).load_files())
     assert probes[0]()
 
     for notify_observer in member.replacement_observers:
@@ -171,45 +178,51 @@ def test_pin_is_no_copy_after_the_replacement_of_its_directory(tmp_path):
     assert not probes[0]()
 
 
-@pytest.mark.parametrize("is_other_zone_reachable", [False, True])
-def test_pin_commits_only_with_a_copy_in_a_second_zone(tmp_path, is_other_zone_reachable):
-    servers, commands = [SimpleNamespace(member_id=n, zone=n[0]) for n in ("a0", "a1", "a2", "b0")], []
+def create_replicator(store, member_ids, commands, policy):
+    """The first of member_ids saves a file of version=2. The ledger ignores commands, as it does a retry."""
+    servers, member = [SimpleNamespace(member_id=name, zone=name[0]) for name in member_ids], store._member
+    status = SimpleNamespace(member_id=member_ids[0], members=servers, registered_members=servers)
+    member.get_status, member.get_durability_policy = (
+        lambda: status,
+        lambda: policy,
+    )
+    member.get_checkpoint_copies = lambda: SimpleNamespace(list_holder_ids=lambda _: [])
+    member.execute_command = lambda command: asyncio.sleep(0, commands.append(command))
+    (path := store.directory.parent / "export").write_bytes(b"second")
+    store.export_latest = lambda _: contextlib.nullcontext((path, SimpleNamespace(version=2, step_count=0)))
+    return CheckpointReplicator(member, store, 1.0)
 
+
+@pytest.mark.parametrize(
+    ("member_ids", "unreachable_id", "is_committed"),
+    [("a0 a1 a2 b0", "a1", True), ("a0 a1 a2 b0", "b0", False), ("a0 b0", "", False)],
+)
+def test_pin_commits_only_with_the_copies_of_the_policy(tmp_path, member_ids, unreachable_id, is_committed):
     def send_request(method, peer, *_):
-        if peer.zone == "b" and not is_other_zone_reachable:
+        if peer.member_id == unreachable_id:
             raise ConnectionError("injected failure")
         return contextlib.nullcontext()
 
-    member = SimpleNamespace(
-        set_checkpoint_probe=lambda _: None,
-        check_directory=lambda: asyncio.sleep(0),
-        get_status=lambda: SimpleNamespace(member_id="a0", members=servers, registered_members=servers),
-        execute_command=lambda command: asyncio.sleep(0, commands.append(command)),
-    )
-    peers, cost = SimpleNamespace(send_request=send_request), SimpleNamespace(get_log_bytes=lambda _: 0)
-    store = CheckpointStore(tmp_path, member, None, peers, 1.0, cost)
-    (tmp_path / "export").touch()
-    expectation = pytest.raises(PoolUnavailableError, match="only in zone='a'")
+    store, commands = create_store(tmp_path, b"", None, []), []
+    store._peers.send_request = send_request
+    replicator = create_replicator(store, member_ids.split(), commands, DurabilityPolicy(3, 2))
 
-    with contextlib.nullcontext() if is_other_zone_reachable else expectation:
-        asyncio.run(store.pin_file(tmp_path / "export", PinnedCheckpoint(1, "0" * 64), 0))
+    with contextlib.nullcontext() if is_committed else pytest.raises(PoolUnavailableError, match="zones="):
+        asyncio.run(replicator.pin_checkpoint(None, WeightKind.AVERAGE, 0))
 
-    assert len(commands) == is_other_zone_reachable
+    assert len(commands) == is_committed
 
 
 @pytest.mark.parametrize("has_copy", [False, True])
 def test_retry_succeeds_only_if_the_pin_of_the_earlier_attempt_has_its_copies(tmp_path, has_copy):
-    pinned, requests = PinnedCheckpoint(1, hashlib.sha256(b"first").hexdigest()), []
-    store = create_store(tmp_path, b"first" if has_copy else b"", pinned, requests)
-    servers = [SimpleNamespace(member_id=name, zone="") for name in "ab"]
-    status = SimpleNamespace(member_id="a", members=servers, registered_members=servers)
-    store._member.get_status = lambda: status
-    (tmp_path / "export").write_bytes(b"second")
-    store.export_latest = lambda _: contextlib.nullcontext((tmp_path / "export", SimpleNamespace(version=2)))
-    store.pin_file = lambda *_: asyncio.sleep(0)  # The ledger ignores the command of a retry.
+    pinned = PinnedCheckpoint(1, hashlib.sha256(b"first").hexdigest())
+    store = create_store(tmp_path, b"first" if has_copy else b"", pinned, [])
 
-    with contextlib.nullcontext() if has_copy else pytest.raises(PoolUnavailableError, match=pinned.sha256):
-        asyncio.run(store.pin_latest(0, WeightKind.AVERAGE))
+    with contextlib.nullcontext() if has_copy else pytest.raises(PoolUnavailableError, match="version=1"):
+        asyncio.run(
+            create_replicator(store, "ab", [], DurabilityPolicy(2, 1)).pin_checkpoint(
+                None, WeightKind.AVERAGE, 0
+            )
+        )
 
-    assert requests == ["GET", "PUT"]
     assert store.get_path(pinned.sha256).exists() == has_copy

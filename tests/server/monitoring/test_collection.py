@@ -14,7 +14,8 @@ from benchmarks.operations import status_cost
 from splittune.cli._status_text import format_pool_status
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.training_settings import TrainingSettings
-from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
+from splittune.protocol.control import SetPinnedCheckpoint
 from splittune.protocol.messages import Refusal, RefusalCause
 from splittune.replication.interface import MemberState
 from splittune.replication.ports import MetadataUnavailableError
@@ -254,7 +255,7 @@ def test_pin_is_not_missing_while_a_restarted_pool_loads_its_ledgers(run_with_se
         server.member.ledger.apply_update(msgspec.msgpack.encode(LedgerUpdate(b"", [command])))
         server.member_status = replace(server.member_status, committed_version=server.member.ledger.version)
         server.member.is_serving, server.member.history_repair.has_starting_peer = is_serving, True
-        server.peer_fields = {"state": MemberState.CATCHING_UP, "pinned_checkpoint": None}
+        server.peer_fields = {"state": MemberState.CATCHING_UP}
         assert "missing_checkpoint" in await server.list_warning_kinds()
         server.peer_fields["checkpoint_sha256s"] = ["0" * 64]
         assert ("missing_checkpoint" in await server.list_warning_kinds()) == is_serving

@@ -32,7 +32,7 @@ def list_warning_kinds(
         serving_server_count=len(servers),
         sites=sites,
         recent=SimpleNamespace(ack_seconds=SimpleNamespace(count=100)),
-        pinned_checkpoint=None,
+        checkpoints=[],
         step_count=1,
         token_budget=1,
         copy_count=copy_count,

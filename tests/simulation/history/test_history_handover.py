@@ -174,7 +174,9 @@ def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint(m
     async def stop_all_holders():
         holder_names, processes = simulation.names[:stopped_count], list(simulation.processes.values())
         for process in processes:
-            process.member.set_checkpoint_probe(lambda name=process.name: name in holder_names)
+            process.member.set_checkpoint_probe(
+                lambda name=process.name: frozenset([1] * (name in holder_names))
+            )
         for process in processes[:stopped_count]:
             process.member.leave()
         await asyncio.sleep(15)
@@ -196,7 +198,7 @@ def test_stop_with_a_last_copy_outlasts_an_outage_of_the_metadata_store(monkeypa
             prevent_copies(monkeypatch)
         else:
             for name, process in simulation.processes.items():
-                process.member.set_checkpoint_probe(lambda name=name: name in holder_names)
+                process.member.set_checkpoint_probe(lambda name=name: frozenset([1] * (name in holder_names)))
         for name in names:
             simulation.processes[name].member.leave()
         await asyncio.sleep(5)

@@ -160,7 +160,7 @@ def test_member_that_cannot_be_evicted_copies_to_its_new_disk_before_it_serves(m
     @run_after_warm_up(simulation)
     async def empty_disk():
         for name, process in simulation.processes.items():
-            process.member.set_checkpoint_probe(lambda name=name: name in holder_names)
+            process.member.set_checkpoint_probe(lambda name=name: frozenset([1] * (name in holder_names)))
         if blocked_copy == "history":
             prevent_copies(monkeypatch)
         else:

@@ -25,7 +25,7 @@ from splittune.replication.rounds.stragglers import Demotion
 from splittune.replication.state.replica import Replica
 from splittune.replication.storage.log_writer import LogWriter
 from splittune.server.admission.scheduler import StepScheduler
-from splittune.server.checkpoints.pins import CheckpointStore
+from splittune.server.checkpoints.store import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
 from tests.support.history import use_small_segments

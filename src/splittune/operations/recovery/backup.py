@@ -9,12 +9,12 @@
 | `extensions.bin`     | An `EXTENSION_DTYPE` row for each; since format version 2   |
 | `note-keys.bin`      | Their note keys; since format version 2                     |
 | `pinned.safetensors` | The pinned checkpoint, if there is one                      |
+| `checkpoints/`       | The catalog's other checkpoints, as `VERSION.safetensors`   |
 """
 
 import contextlib
 import shutil
 import time
-from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
@@ -30,15 +30,17 @@ from splittune.job.checksums import verify_access_rules, verify_job_files
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import (
     OperatorClient,
+    OperatorRejectedError,
     OperatorUnavailableError,
 )
 from splittune.operations.downloads import download_file
 from splittune.operations.enrollment import read_enrolled_device_ids
 from splittune.operations.job_comparison import compare_job_files, compare_job_settings
-from splittune.protocol.status import HeldoutPoint, WarningKind, count_missing_steps
+from splittune.protocol.checkpoint_catalog import SavedCheckpoint
+from splittune.protocol.status import HeldoutPoint, count_missing_steps
 from splittune.protocol.stored_steps import MAX_STORED_STEPS_PER_REQUEST
 from splittune.replication.formats.history_coverage import HistoryCoverage, StepRange, find_gaps
-from splittune.replication.recovery.state_export import verify_state
+from splittune.replication.recovery.state_export import StateHeader, verify_state
 
 MANIFEST_NAME = "backup.json"
 JOB_NAME = "job"
@@ -55,6 +57,7 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int
     missing_step_ranges: list[tuple[int, int]] = []  # (first, last) steps whose records the pool lacked.
     is_pinned_checkpoint_missing: bool = False
+    missing_checkpoint_versions: list[int] = []  # Includes the pinned one. Absent before release 0.4.0.
     created_at: datetime
     sha256_by_path: dict[str, str]
     heldout_curve: list[HeldoutPoint] = []
@@ -70,6 +73,8 @@ class BackupManifest(msgspec.Struct, frozen=True, kw_only=True):
             )
         if self.is_pinned_checkpoint_missing:
             text += "\nThe backup lacks the pinned checkpoint, which no running server held."
+        if versions := ", ".join(map(str, self.missing_checkpoint_versions)):
+            text += f"\nThese checkpoints were lost, or were deleted during the backup: {versions}."
         return text
 
 
@@ -86,14 +91,12 @@ def create_backup(job: JobDirectory, client: OperatorClient, output_directory: P
         download_file(client, "/state", directory / STATE_NAME)
         with (directory / STATE_NAME).open("rb") as file:
             header = verify_state(file)
-        pinned = None
-        if header.pinned_checkpoint and not _has_warning(client, WarningKind.MISSING_CHECKPOINT):
-            path = directory / PINNED_NAME
-            with _accept_reported_loss(client, WarningKind.MISSING_CHECKPOINT):
-                download_file(client, "/checkpoint/pinned", path)
-                pinned = header.pinned_checkpoint
-            if not pinned:
-                path.unlink()
+        missing_versions = [
+            entry.version
+            for entry in header.list_checkpoints()
+            if not _download_checkpoint(client, entry, directory / get_checkpoint_name(header, entry))
+        ]
+        pinned = header.pinned_checkpoint
         missing_step_ranges = _download_history(client, header.step_count, directory, client.timeout_seconds)
         heldout_curve = client.get_status().health.heldout_curve
         shutil.copytree(job.path, directory / JOB_NAME)
@@ -103,15 +106,26 @@ def create_backup(job: JobDirectory, client: OperatorClient, output_directory: P
             version=header.version,
             step_count=header.step_count,
             missing_step_ranges=missing_step_ranges,
-            is_pinned_checkpoint_missing=pinned != header.pinned_checkpoint,
+            is_pinned_checkpoint_missing=pinned is not None and pinned.version in missing_versions,
+            missing_checkpoint_versions=missing_versions,
             created_at=created_at,
             sha256_by_path=_hash_files(directory),
             heldout_curve=[point for point in heldout_curve if point.version <= header.version],
         )
-        if pinned and manifest.sha256_by_path[PINNED_NAME] != pinned.sha256:
-            raise SplittuneError(f"version={pinned.version} was unpinned during the backup; run it again")
+        for entry in header.list_checkpoints():
+            if manifest.sha256_by_path.get(get_checkpoint_name(header, entry)) not in (None, entry.sha256):
+                raise SplittuneError(
+                    f"the checkpoint of version={entry.version} arrived damaged; run it again"
+                )
         (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
     return manifest
+
+
+def get_checkpoint_name(header: StateHeader, checkpoint: SavedCheckpoint) -> str:
+    """Return the path of checkpoint's file within a backup."""
+    pinned = header.pinned_checkpoint
+    is_pinned = pinned is not None and pinned.version == checkpoint.version
+    return PINNED_NAME if is_pinned else f"checkpoints/{checkpoint.version}.safetensors"
 
 
 def read_backup_manifest(directory: Path) -> BackupManifest:
@@ -189,18 +203,24 @@ def _download_history(
     return list(HistoryCoverage(step_count).add_gaps(gaps).gaps)
 
 
-@contextlib.contextmanager
-def _accept_reported_loss(client: OperatorClient, kind: WarningKind) -> Iterator[None]:
-    """Suppress a timeout if the pool has detected the loss of the requested data during the retries."""
+def _download_checkpoint(client: OperatorClient, checkpoint: SavedCheckpoint, path: Path) -> bool:
+    """Return False if the pool reports, before or after the attempts, that it no longer has checkpoint."""
+
+    def is_held() -> bool:
+        return any(
+            entry.version == checkpoint.version and entry.holder_ids for entry in client.list_checkpoints()
+        )
+
+    if not is_held():
+        return False
+    path.parent.mkdir(exist_ok=True)
     try:
-        yield
-    except OperatorUnavailableError:
-        if not _has_warning(client, kind):
+        download_file(client, f"/checkpoint/{checkpoint.version}", path)
+    except (OperatorUnavailableError, OperatorRejectedError):
+        if is_held():
             raise
-
-
-def _has_warning(client: OperatorClient, kind: WarningKind) -> bool:
-    return any(warning.kind is kind for warning in client.get_status().warnings)
+        path.unlink()
+    return path.exists()
 
 
 def _hash_files(directory: Path) -> dict[str, str]:

@@ -24,12 +24,12 @@ from splittune.operations.recovery.backup import (
     HISTORY_NAMES,
     JOB_NAME,
     MANIFEST_NAME,
-    PINNED_NAME,
     STATE_NAME,
     BackupManifest,
+    get_checkpoint_name,
     verify_backup,
 )
-from splittune.protocol.control import RecordRollback
+from splittune.protocol.control import Command, DeleteCheckpoint, RecordRollback
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.protocol.stored_steps import EXTENSION_DTYPE, NOTE_KEY_DTYPE, StoredSteps
 from splittune.replication.adapters.disk import DirectoryDisk
@@ -141,13 +141,16 @@ async def _fill_directory(
         contextlib.closing(DirectoryDisk(directory)) as disk,
     ):
         await RoundLog(disk).write_pool_id(pool_id, header.job_id, header.base_digest)
-        manifest = await _write_entries(RoundLog(disk), entry, backup_directory / STATE_NAME, member_id)
+        manifest = await _write_entries(
+            RoundLog(disk), entry, backup_directory / STATE_NAME, backup, member_id
+        )
         await _write_history(HistoryFiles(disk), backup_directory, backup)
         save_heldout_points(directory, backup.heldout_curve)
-        if (pinned := header.pinned_checkpoint) and not backup.is_pinned_checkpoint_missing:
-            path = directory / CHECKPOINT_DIRECTORY_NAME / f"{pinned.sha256}.safetensors"
-            path.parent.mkdir()
-            shutil.copyfile(backup_directory / PINNED_NAME, path)
+        for checkpoint in header.list_checkpoints():
+            if (name := get_checkpoint_name(header, checkpoint)) in backup.sha256_by_path:
+                path = directory / CHECKPOINT_DIRECTORY_NAME / f"{checkpoint.sha256}.safetensors"
+                path.parent.mkdir(exist_ok=True)
+                shutil.copyfile(backup_directory / name, path)
     return _build_record(pool_id, header, manifest)
 
 
@@ -161,7 +164,9 @@ async def _check_store_is_empty(metadata: MetadataStore, own_record: PoolRecord 
     return value is not None
 
 
-async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, member_id: str) -> Manifest:
+async def _write_entries(
+    log: RoundLog, entry: LogEntry, state_path: Path, backup: BackupManifest, member_id: str
+) -> Manifest:
     blobs: dict[str, Buffer] = {}
 
     async def iterate_snapshot_blobs() -> AsyncIterator[tuple[str, Buffer]]:
@@ -175,7 +180,8 @@ async def _write_entries(log: RoundLog, entry: LogEntry, state_path: Path, membe
         await log.stream_entry(entry._replace(kind=EntryKind.SNAPSHOT), iterate_snapshot_blobs())
     # The backup lacks the revocations made after it, and devices hold tickets of later versions.
     command = RecordRollback(previous_timeline=None, timeline=time.time_ns())
-    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command]))
+    deletions: list[Command] = [DeleteCheckpoint(version) for version in backup.missing_checkpoint_versions]
+    ledger_update = msgspec.msgpack.encode(LedgerUpdate(b"", [command, *deletions]))
     manifest = Manifest(
         parent_hash=b"",
         epoch=entry.epoch,

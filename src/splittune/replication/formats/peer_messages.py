@@ -28,7 +28,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     logged_epoch: int = 0  # The last epoch, from 1, in which the sender's process has logged a round.
     load_report: bytes = b""
     must_copy_history: bool = False  # See `HistoryRepair.must_copy`.
-    has_pinned_checkpoint: bool = False
+    checkpoint_versions: frozenset[int] = frozenset()  # Of its durable copies of the catalog's checkpoints.
     log_coverage: LogCoverage = LogCoverage()
     has_intact_log: bool = False
     peer_timeout_seconds: float = math.inf  # The sender's. Its peers send heartbeats often enough for it.

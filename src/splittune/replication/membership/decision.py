@@ -17,6 +17,7 @@ from splittune.protocol.durability import DurabilityPolicy, get_attainable_polic
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import MemberInfo
+from splittune.replication.membership.checkpoint_copies import CheckpointCopies
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,23 +52,15 @@ class Observation:
     def meets_policy(self, member_ids: Collection[str]) -> bool:
         return is_durable((self.heartbeats[key].info.zone for key in member_ids), self.policy)
 
-    def has_checkpoint(self, member_id: str) -> bool:
-        """Return whether member_id has the pinned checkpoint, or none of its peers has one."""
-        return self.heartbeats[member_id].has_pinned_checkpoint or not any(
-            peer.has_pinned_checkpoint
-            for key, peer in self.heartbeats.items()
-            if peer.is_eligible and self.are_connected(member_id, key)
-        )
-
-    def must_copy_history(self, joiner_id: str, member_ids: Collection[str]) -> bool:
+    def must_copy_history(self, joiner_id: str) -> bool:
         """Return whether joiner_id lacks history or a checkpoint with too few copies (journal/0218)."""
-        if self.heartbeats[joiner_id].must_copy_history:
-            return True
-        if self.has_checkpoint(joiner_id):
-            return False
-        holder_zones = [self.heartbeats[key].info.zone for key in member_ids if self.has_checkpoint(key)]
-        zones = (self.heartbeats[key].info.zone for key in (joiner_id, *member_ids))
-        return not is_durable(holder_zones, get_attainable_policy(zones))
+        joiner, copies = self.heartbeats[joiner_id], CheckpointCopies(self.heartbeats.values(), joiner_id)
+        return joiner.must_copy_history or any(
+            copies.lacks_copies(version)
+            for key, peer in self.heartbeats.items()
+            if peer.is_eligible and self.are_connected(joiner_id, key)
+            for version in peer.checkpoint_versions - joiner.checkpoint_versions
+        )
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -193,7 +186,7 @@ def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: l
             and not heartbeat.is_leaving
             and not (heartbeat.is_backing_off and _can_run_without(observation, member_ids, key))
             and all(observation.can_exchange_tiles(key, other) for other in member_ids)
-            and not observation.must_copy_history(key, member_ids)
+            and not observation.must_copy_history(key)
         ):
             member_ids.append(key)
     return member_ids

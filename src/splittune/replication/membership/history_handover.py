@@ -4,13 +4,13 @@ A server marks its inventory as leaving before it asks for the others'. So of al
 together, the last one to do so counts none of the others.
 
 The wait continues while the staying servers copy, however few they are. It ends at once if all servers stop.
-The pinned checkpoint is handed over in the same way (journal/0371, 0565).
+Its checkpoints are handed over in the same way (journal/0371, 0565).
 """
 
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from splittune.common.concurrency import get_time, run_until_first
 from splittune.protocol.durability import COPY_COUNT
@@ -56,20 +56,20 @@ async def wait_until_history_checked(context: MemberContext, timeout_seconds: fl
 
 
 async def hand_over_history(
-    context: MemberContext, settled_server_count: int, has_checkpoint: Callable[[], bool]
+    context: MemberContext, settled_server_count: int, list_checkpoints: Callable[[], Set[int]]
 ) -> None:
     """Wait until this disk may be erased, or the whole pool is stopping. Set `history.is_leaving` first.
 
-    settled_server_count is `HistoryRepair.settled_server_count`. has_checkpoint returns whether this disk has
-    the pinned checkpoint.
+    settled_server_count is `HistoryRepair.settled_server_count`. list_checkpoints returns the versions of
+    this disk's checkpoints.
     """
     history, step_count = context.history, context.history.earlier_step_count
-    if not (history.is_verified.is_set() and (step_count or has_checkpoint())):
+    if not (history.is_verified.is_set() and (step_count or list_checkpoints())):
         return
     # Servers that stop together must exit together, to confirm each other's copies of the last version.
     is_copied = await run_until_first(
         _wait_for_pool_stop(context),
-        _wait_for_copies(context, step_count, settled_server_count, has_checkpoint),
+        _wait_for_copies(context, step_count, settled_server_count, list_checkpoints),
     )
     if not is_copied:
         _warn_about_last_copy(context, "most of the pool is stopping, unreachable or unable to copy")
@@ -81,7 +81,10 @@ async def _wait_for_pool_stop(context: MemberContext) -> bool:
 
 
 async def _wait_for_copies(
-    context: MemberContext, step_count: int, settled_server_count: int, has_checkpoint: Callable[[], bool]
+    context: MemberContext,
+    step_count: int,
+    settled_server_count: int,
+    list_checkpoints: Callable[[], Set[int]],
 ) -> bool:
     """Return True once other servers hold this disk's steps up to step_count, or False at a timeout."""
     history, next_log_time = context.history, 0.0
@@ -89,8 +92,10 @@ async def _wait_for_copies(
 
     def lacks_checkpoint_copies(copy_count: int) -> bool:
         peers = context.peers.get_heartbeats().values()
-        holder_count = sum(peer.has_pinned_checkpoint and not peer.is_leaving for peer in peers)
-        return has_checkpoint() and holder_count < copy_count
+        return any(
+            sum(version in peer.checkpoint_versions and not peer.is_leaving for peer in peers) < copy_count
+            for version in list_checkpoints()
+        )
 
     while True:
         # A server with a working disk can copy once it has caught up, or reaches the metadata store again.
@@ -122,7 +127,7 @@ async def _wait_for_copies(
         if get_time() >= next_log_time:
             next_log_time = get_time() + _LOG_INTERVAL_SECONDS
             _logger.warning(
-                "delaying the stop until %d steps of the history and any pinned checkpoint have "
+                "delaying the stop until %d steps of the history and any checkpoints have "
                 "copy_count=%d on other servers, or all servers are stopping",
                 pending_count,
                 copy_count,
@@ -136,7 +141,7 @@ def _is_pool_stopping(context: MemberContext) -> bool:
 
 def _warn_about_last_copy(context: MemberContext, reason: str) -> None:
     _logger.warning(
-        "%s, so this disk may hold the last copy of some step history; keep it until "
+        "%s, so this disk may hold the last copy of some step history or checkpoint; keep it until "
         "`splittune check-removal %s` succeeds",
         reason,
         context.info.member_id,

@@ -37,7 +37,7 @@ class Supervisor:
     ) -> None:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
         self.is_copying_history = False  # Only that keeps this member from joining.
-        self.has_pinned_checkpoint: Callable[[], bool] = lambda: False
+        self.list_checkpoint_versions: Callable[[], frozenset[int]] = frozenset
         self.history_repair = HistoryRepair(context, self._can_survey_history)
         self._context = context
         self._runner = runner
@@ -183,7 +183,7 @@ class Supervisor:
             missing_data=self._transfer.missing_data,
             logged_epoch=0 if state.disk_error else self._runner.logged_epoch,
             must_copy_history=self.history_repair.must_copy,
-            has_pinned_checkpoint=holds_copies and self.has_pinned_checkpoint(),
+            checkpoint_versions=self.list_checkpoint_versions() if holds_copies else frozenset(),
             log_coverage=context.committed_log.get_coverage(context.view.record)
             if holds_copies
             else LogCoverage(),
@@ -257,15 +257,13 @@ class Supervisor:
         context, members = self._context, self._context.view.record.members
         if (context.info in members and not self.history_repair.is_replacement) or not self._is_ready():
             return False
-        observation = self._build_observation()
-        member_ids = [key for key, peer in observation.heartbeats.items() if peer.info in members]
-        return observation.must_copy_history(context.info.member_id, member_ids)
+        return self._build_observation().must_copy_history(context.info.member_id)
 
     def _describe_pending_join(self, min_count: int) -> str:
         """Return why this server, which is caught up, is not a member."""
         context = self._context
         if self.is_copying_history:
-            return "copying the step history and any pinned checkpoint, which have too few copies"
+            return "copying the step history and any checkpoints, which have too few copies"
         observation, own_id = self._build_observation(), context.info.member_id
         member_ids = {member.member_id for member in context.view.record.members} - {own_id}
         live_ids = member_ids & (observation.live_ids | observation.heartbeats.keys())

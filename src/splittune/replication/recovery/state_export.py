@@ -17,7 +17,8 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.interface import HeldTiles
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint, SavedCheckpoint, build_pin_catalog
+from splittune.protocol.control import get_catalog, get_pinned_checkpoint
 from splittune.protocol.durability import PoolPolicy
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.blob_file import compute_checksum
@@ -39,6 +40,10 @@ class StateHeader(msgspec.Struct, frozen=True, kw_only=True):
     history_id: str = ""  # This and the next are absent before release 0.3.1.
     shared_settings: bytes = b""
     policy: PoolPolicy | None = None  # Absent before release 0.4.0.
+    checkpoints: tuple[SavedCheckpoint, ...] = ()  # Absent before release 0.4.0; see `list_checkpoints`.
+
+    def list_checkpoints(self) -> tuple[SavedCheckpoint, ...]:
+        return self.checkpoints or build_pin_catalog(self.pinned_checkpoint).checkpoints
 
 
 class StoredPart(NamedTuple):
@@ -81,7 +86,8 @@ async def hold_state(
                 step_count=replica.ledger.step_count,
                 state_digest=await replica.compute_digest(),
                 tile_count=len(replica.trainer.tile_sizes),
-                pinned_checkpoint=replica.ledger.control.pinned_checkpoint,
+                pinned_checkpoint=get_pinned_checkpoint(replica.ledger.control),
+                checkpoints=get_catalog(replica.ledger.control).checkpoints,
                 history_id=context.view.record.history_id,
                 shared_settings=shared_settings,
                 policy=context.view.record.get_policy(),

@@ -116,6 +116,8 @@ def _add_pool(samples: _Samples, status: PoolStatus) -> None:
     add_sample("version", "Committed weight version", status.version)
     add_sample("committed_steps", "Committed steps", status.step_count)
     add_sample("pinned_version", "Version of the pinned checkpoint", pinned.version if pinned else None)
+    if status.token_count is not None:
+        add_sample("checkpoints", "Checkpoints that the pool keeps", len(status.checkpoints))
     add_sample("committed_tokens", "Tokens of committed steps", status.token_count)
     if status.token_budget != UNLIMITED_TOKEN_BUDGET:
         add_sample(

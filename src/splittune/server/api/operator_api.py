@@ -15,12 +15,20 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
 from splittune.protocol.control import (
     REVOCATION_BATCH_SIZE,
+    AddGeneration,
+    AdvanceGenerationTimer,
     Command,
+    DeleteCheckpoint,
+    DropGeneration,
+    NameCheckpoint,
+    PinCheckpoint,
     RecordRollback,
     SetPinnedCheckpoint,
     SetRevoked,
     SetSiteLimit,
     SetTokenBudget,
+    describe_conflict,
+    get_pinned_checkpoint,
     get_value_keys,
     is_command_in_effect,
 )
@@ -99,6 +107,7 @@ class _CheckpointQuery(msgspec.Struct):
 class _PinQuery(msgspec.Struct):
     after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
     weights: WeightKind = WeightKind.AVERAGE
+    version: int | None = None
 
 
 class _DeviceQuery(msgspec.Struct):
@@ -173,6 +182,16 @@ def decode_command(body: bytes) -> Command:
         case SetPinnedCheckpoint(checkpoint) if checkpoint is not None:
             # Only that endpoint makes the file durable before the command commits.
             raise InvalidInputError("checkpoint must be null; pin with POST /checkpoint/pinned")
+        case SetPinnedCheckpoint():
+            return PinCheckpoint(None, after_version=command.after_version)
+        case PinCheckpoint() | AdvanceGenerationTimer() | AddGeneration() | DropGeneration():
+            raise InvalidInputError(f"only a server can issue type={command.__struct_config__.tag}")
+        case NameCheckpoint(version) | DeleteCheckpoint(version) if not 0 <= version <= _MAX_INTEGER:
+            raise InvalidInputError(f"{version=} must be between 0 and {_MAX_INTEGER}")
+        case NameCheckpoint(name=name):
+            if (name := parse_name("name", name)).replace(",", "").isdecimal():
+                raise InvalidInputError(f"{name=} must not be a number, which would select a version")
+            return msgspec.structs.replace(command, name=name)
     return command
 
 
@@ -191,6 +210,7 @@ class OperatorApi:
             ("GET", "/checkpoint", self._get_latest_checkpoint),
             ("GET", "/checkpoint/pinned", self._get_pinned_checkpoint),
             ("POST", "/checkpoint/pinned", self._pin_checkpoint),
+            ("GET", "/checkpoint/{version:[0-9]{1,16}}", self._get_saved_checkpoint),
             ("GET", "/steps", self._get_steps),
             ("GET", "/stored-steps", self._get_stored_steps),
             ("GET", "/acks", self._get_acks),
@@ -273,21 +293,26 @@ class OperatorApi:
 
     async def _get_pinned_checkpoint(self, request: web.Request) -> web.StreamResponse:
         await self._services.member.wait_until_current()
-        pinned = self._services.member.ledger.control.pinned_checkpoint
+        pinned = get_pinned_checkpoint(self._services.member.ledger.control)
         if pinned is None:
             raise InvalidInputError("no checkpoint is pinned; pin one with `splittune pin`")
         return await stream_file(request, await self._services.checkpoints.fetch_verified_file(pinned.sha256))
 
+    async def _get_saved_checkpoint(self, request: web.Request) -> web.StreamResponse:
+        await self._services.member.wait_until_current()
+        saved = self._services.replicator.get_checkpoint(int(request.match_info["version"]))
+        return await stream_file(request, await self._services.checkpoints.fetch_verified_file(saved.sha256))
+
     async def _pin_checkpoint(self, request: web.Request) -> web.Response:
         await self._check_no_rollback()
-        after_version, kind = msgspec.structs.astuple(_parse_query(request, _PinQuery))
-        await self._services.checkpoints.pin_latest(after_version, kind)
+        after_version, kind, version = msgspec.structs.astuple(_parse_query(request, _PinQuery))
+        await self._services.replicator.pin_checkpoint(version, kind, after_version)
         # The checkpoint of an earlier attempt also contains every step acked before the client's call.
         pinned = self._services.member.ledger.control.pinned_checkpoint
         if (
             pinned is None
             or pinned.is_automatic
-            or pinned.version < after_version
+            or (pinned.version < after_version if version is None else pinned.version != version)
             or pinned.weights is not kind
         ):
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
@@ -307,7 +332,7 @@ class OperatorApi:
             async with report_progress(self._services, lambda: response.write(b"\n")):
                 await self._services.checkpoints.fetch_verified_file(request.match_info["sha256"])
         except REQUEST_ERRORS as error:
-            _logger.warning("cannot store a copy of the pinned checkpoint: %s", error)
+            _logger.warning("cannot store a copy of a checkpoint: %s", error)
             if request.transport is not None:
                 request.transport.abort()
         return response
@@ -387,7 +412,10 @@ class OperatorApi:
                 await member.execute_command(batch)
             is_in_effect &= is_command_in_effect(member.ledger.control, batch)
         if not is_in_effect:
-            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(command.after_version))
+            message = describe_conflict(member.ledger.control, command)
+            raise build_rejection(
+                RejectionCause.CONFLICT, message or _CONFLICT_MESSAGE.format(command.after_version)
+            )
         return await self._send_current_version()
 
     async def _split_revocation(self, command: SetRevoked) -> list[Command]:

@@ -20,7 +20,7 @@ from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
-from splittune.server.checkpoints.pins import CheckpointStore
+from splittune.server.checkpoints.store import CheckpointStore
 from splittune.server.disk_calls import run_disk_call
 from splittune.server.interface import build_refusal, build_rejection
 from splittune.server.reads import PoolReader

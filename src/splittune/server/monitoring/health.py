@@ -13,6 +13,7 @@ from splittune.server.monitoring.training_warnings import find_training_warnings
 
 _MIN_CONFLICT_COUNT = 8
 _MIN_REFUSAL_COUNT = 20
+_MIN_SAVE_FAILURE_COUNT = 3
 _MAX_REFUSED_FRACTION = 1 / 3
 _ISOLATION_NOTE = "as far as this server can tell: it reaches neither etcd nor most members"
 _MISSING_DATA_KINDS = WarningKind.MISSING_HISTORY, WarningKind.MISSING_CHECKPOINT
@@ -28,7 +29,7 @@ def find_warnings(
     conflict_counts: Mapping[str, int] | None = None,
     is_access_confirmed: bool = True,
     rollback_evidence: str = "",
-    is_pin_changing: bool = False,
+    save_failure_count: int = 0,
     unmet_policy: str = "",
     is_isolated: bool = False,
 ) -> Iterator[PoolWarning]:
@@ -57,7 +58,13 @@ def find_warnings(
             f"raise token_budget={status.token_budget} for more throughput"
         )
         yield PoolWarning(WarningKind.ROUND_SIZE_LIMITED, message)
-    missing_data = list(_find_missing_data(status, is_pin_changing))
+    if save_failure_count >= _MIN_SAVE_FAILURE_COUNT:
+        message = (
+            f"the last {save_failure_count} attempts to save a generation of the checkpoints have failed; "
+            "the servers' logs name the cause, which is usually a lack of disk space"
+        )
+        yield PoolWarning(WarningKind.OVERDUE_CHECKPOINT, message)
+    missing_data = list(_find_missing_data(status))
     yield from _find_down_servers(status, missing_data)
     expected_copy_count = min(COPY_COUNT, len(status.servers))
     if status.step_count and status.copy_count is not None and status.copy_count < expected_copy_count:
@@ -133,7 +140,7 @@ def _find_down_servers(status: PoolStatus, other_warnings: Sequence[PoolWarning]
         yield PoolWarning(WarningKind.SERVER_DOWN, message)
 
 
-def _find_missing_data(status: PoolStatus, is_pin_changing: bool) -> Iterator[PoolWarning]:
+def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
     figures = [server.figures for server in status.servers if server.figures]
     if missing_count := count_missing_steps(status):
         message = (
@@ -149,10 +156,10 @@ def _find_missing_data(status: PoolStatus, is_pin_changing: bool) -> Iterator[Po
             f"restored {expected_count} copies"
         )
         yield PoolWarning(WarningKind.LOW_HISTORY_COPY_COUNT, message)
-    pinned = status.pinned_checkpoint
-    if pinned and not is_pin_changing and not any(entry.has_pinned_checkpoint for entry in figures):
+    if versions := [str(entry.version) for entry in status.checkpoints if not entry.holder_ids]:
         message = (
-            f"no running server holds the pinned checkpoint of version={pinned.version}; start a server "
-            "whose data directory has it, or run `splittune pin` or `splittune pin --clear`"
+            f"no running server holds the checkpoint of version {', '.join(versions)}; start a server whose "
+            "data directory has it, or give it up with `splittune checkpoints --delete`, after "
+            "`splittune pin --clear` if it is pinned"
         )
         yield PoolWarning(WarningKind.MISSING_CHECKPOINT, message)

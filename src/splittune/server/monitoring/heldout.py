@@ -17,7 +17,7 @@ from splittune.protocol.status import HeldoutPoint
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import MetadataUnavailableError
-from splittune.server.checkpoints.pins import CheckpointStore
+from splittune.server.checkpoints.store import CheckpointStore
 from splittune.server.monitoring.curves import HeldoutCurve
 from splittune.server.monitoring.timed_scoring import load_timed_scorer
 

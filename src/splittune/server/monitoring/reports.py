@@ -8,7 +8,7 @@ import msgspec
 import psutil
 
 from splittune.engine.trainer import EngineTrainer
-from splittune.protocol.control import PinnedCheckpoint
+from splittune.protocol.control import get_pinned_checkpoint
 from splittune.protocol.status import JobState, ServerMetrics
 from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.interface import MemberState
@@ -29,8 +29,7 @@ class ServerReport(msgspec.Struct, kw_only=True, tag=5):
     window: Window
     window_seconds: float
     request_periods: list[tuple[float, float]]  # See `ServerStatistics.list_request_periods`.
-    pinned_checkpoint: PinnedCheckpoint | None  # To which `figures.has_pinned_checkpoint` refers.
-    checkpoint_sha256s: list[str] = []  # Of its durable files, whichever its ledger pins.
+    checkpoint_sha256s: list[str] = []  # Of its durable files, whichever its ledger lists.
     site_refusals: RefusalReport
     conflict_counts: dict[str, int] = {}  # By device id; see `server.statistics.sequence_conflicts`.
     repeated_sequences: dict[str, frozenset[int]] = {}  # Likewise.
@@ -51,7 +50,6 @@ class ServerReporter:
     trainer: EngineTrainer
     network: TcpNetwork
     front_end: FrontEndUsage
-    has_pinned_checkpoint: Callable[[], bool]
     list_checkpoint_sha256s: Callable[[], list[str]] = list
 
     def get_job_state(self) -> JobState:
@@ -73,6 +71,7 @@ class ServerReporter:
         )
         engine_settings = self.trainer.engine.settings
         process = psutil.Process()
+        pinned, sha256s = get_pinned_checkpoint(self.member.ledger.control), self.list_checkpoint_sha256s()
         figures = ServerMetrics(
             epoch=status.epoch if status.pool_id else None,
             version=status.version,
@@ -81,7 +80,7 @@ class ServerReporter:
             has_full_history=status.has_full_history,
             missing_step_count=repair.missing_step_count if knows_missing_steps else None,
             history_copy_count=repair.copy_count if self.member.is_serving else None,
-            has_pinned_checkpoint=self.has_pinned_checkpoint(),
+            has_pinned_checkpoint=pinned is not None and pinned.sha256 in sha256s,
             aborted_round_count=status.aborted_round_count,
             thread_count=engine_settings.thread_count,
             precision=engine_settings.product_types.name,
@@ -111,8 +110,7 @@ class ServerReporter:
             window=window,
             window_seconds=window_seconds,
             request_periods=statistics.list_request_periods(),
-            pinned_checkpoint=self.member.ledger.control.pinned_checkpoint,
-            checkpoint_sha256s=self.list_checkpoint_sha256s(),
+            checkpoint_sha256s=sha256s,
             site_refusals=statistics.site_refusals.build_report(),
             conflict_counts=statistics.conflicts.get_counts(),
             repeated_sequences=statistics.conflicts.get_repeated_sequences(),

@@ -10,7 +10,10 @@ import msgspec
 
 from splittune.common.concurrency import get_time, run_until_first
 from splittune.job.settings import JobSettings
+from splittune.protocol.checkpoint_catalog import SavedCheckpoint
+from splittune.protocol.control import JobControl, get_catalog, get_pinned_checkpoint
 from splittune.protocol.status import (
+    CheckpointStatus,
     Distribution,
     JobState,
     PoolStatus,
@@ -137,6 +140,7 @@ class StatusCollector:
         )
 
     async def _build_status(self) -> PoolStatus:
+        earlier_checkpoints = get_catalog(self._member.ledger.control).checkpoints
         reports, *_, is_store_reachable = await asyncio.gather(
             self._fetch_reports(),
             _refresh_source(self._registry.refresh_entries()),
@@ -170,7 +174,8 @@ class StatusCollector:
             token_budget=ledger.control.token_budget,
             device_count=ledger.uploading_device_count,
             revoked_device_count=len(ledger.control.revoked_device_ids),
-            pinned_checkpoint=ledger.control.pinned_checkpoint,
+            pinned_checkpoint=get_pinned_checkpoint(ledger.control),
+            checkpoints=_build_checkpoints(ledger.control, earlier_checkpoints, reports, state),
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
             min_copy_count=member_status.policy.min_copy_count if member_status.pool_id else None,
@@ -192,20 +197,12 @@ class StatusCollector:
             status = msgspec.structs.replace(
                 status, epoch=None, version=None, step_count=None, copy_count=None
             )
-        pinned_sha256 = status.pinned_checkpoint.sha256 if status.pinned_checkpoint else None
         warnings = find_warnings(
             status,
             stalled_seconds=self._compute_stalled_seconds(reports),
             is_isolated=not (is_store_reachable or self._has_majority(reports)),
             stall_timeout_seconds=self.reporter.statistics.stall_timeout_seconds,
-            # A report describes only the pin of its own ledger, which a starting server has yet to load.
-            is_pin_changing=any(
-                report.pinned_checkpoint != status.pinned_checkpoint
-                for report in reports
-                if (state is JobState.UNAVAILABLE and pinned_sha256 in report.checkpoint_sha256s)
-                or report.state == MemberState.SERVING
-                or report.member_id == self._info.member_id
-            ),
+            save_failure_count=get_catalog(ledger.control).timer.failure_count,
             size_limited_fraction=window.size_limited_round_count / max(window.round_count, 1),
             conflict_counts=sum(
                 (Counter(report.conflict_counts) for report in reports),
@@ -278,6 +275,27 @@ async def _refresh_source(refresh: Awaitable[None], timeout_seconds: float = SOU
         await asyncio.wait_for(refresh, timeout_seconds)
         return True
     return False
+
+
+def _build_checkpoints(
+    control: JobControl,
+    earlier_checkpoints: Sequence[SavedCheckpoint],
+    reports: Sequence[ServerReport],
+    state: JobState,
+) -> list[CheckpointStatus]:
+    """Omits a checkpoint that has committed since earlier_checkpoints, unless the reports already show it."""
+    # A server that cannot catch up with a serving pool must not hide a loss.
+    reports = [r for r in reports if state is JobState.UNAVAILABLE or r.state != MemberState.CATCHING_UP]
+    pinned, earlier_versions = control.pinned_checkpoint, {entry.version for entry in earlier_checkpoints}
+    statuses = (
+        CheckpointStatus(
+            **msgspec.structs.asdict(entry),
+            is_pinned=pinned is not None and not pinned.is_automatic and pinned.version == entry.version,
+            holder_ids=[report.member_id for report in reports if entry.sha256 in report.checkpoint_sha256s],
+        )
+        for entry in get_catalog(control).checkpoints
+    )
+    return [status for status in statuses if status.holder_ids or status.version in earlier_versions]
 
 
 def _remove_totals(status: PoolStatus) -> PoolStatus:

@@ -1,16 +1,11 @@
-"""Checkpoint files, and the replication of the pinned one.
+"""One server's checkpoint files: its copies of the catalog's checkpoints, and temporary exports.
 
 A download is first written to a temporary file, so that a slow client never holds a version.
-
-A pinned checkpoint cannot be recomputed. It is durable on 3 members (or on all, if there are fewer), in 2
-zones if there are several, before the command that pins it commits. Every other member then copies it in the
-background. Each server rereads its copy at intervals, so that damage is repaired while others are intact.
 """
 
 import asyncio
 import contextlib
 import logging
-import math
 import os
 import random
 import shutil
@@ -23,12 +18,11 @@ from splittune.common.concurrency import ChangeSignal
 from splittune.common.durability import commit_file, evict_cached_pages, hash_file, sync_path
 from splittune.job.server_cost import ServerCost
 from splittune.model.checkpoint_files import write_checkpoint
-from splittune.protocol.control import PinnedCheckpoint, SetPinnedCheckpoint
+from splittune.protocol.control import get_catalog
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
-from splittune.replication.formats.placement import COPY_COUNT, can_lose_any_zone
 from splittune.replication.formats.round_log import parse_entry_names
-from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
+from splittune.replication.interface import MemberInfo, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.replication.ports import is_damage_error
 from splittune.server.disk_calls import run_disk_call
@@ -36,11 +30,8 @@ from splittune.server.peers import PEER_ERRORS, REPLICA_PATH, PeerClient
 from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
-_POLL_SECONDS = 1.0
-_MIN_SCRUB_INTERVAL_SECONDS = 5.0
-_SCRUB_TIME_FRACTION = 0.001  # Of one core and of the disk.
-# In timeouts. A file that is not pinned may belong to a pin that has not committed yet.
-_UNPINNED_LIFETIME = 30
+# In timeouts. A file that the catalog lacks may belong to a command that has not committed yet.
+_UNCOMMITTED_LIFETIME = 30
 _SPARE_COPY_COUNT = 1  # Of the weights: covers the optimizer state, and the next rounds of the log.
 
 
@@ -55,24 +46,27 @@ class CheckpointStore:
         cost: ServerCost,
     ) -> None:
         self.directory = directory
+        self.checkpoint_bytes = len(WeightKind) * reader.weight_bytes
+        self.replacement_signal = ChangeSignal()
         self._member = member
         self._reader = reader
         self._peers = peers
         self._timeout_seconds = timeout_seconds
         self._cost = cost
-        self._signal = ChangeSignal()
         self._export_lock = asyncio.Lock()
         self._fetch_lock = asyncio.Lock()
-        self._pending_sha256s: list[str] = []  # Of this server's pins in progress; their files never expire.
+        self._pending_sha256s: list[str] = []  # Of this server's saves in progress; their files never expire.
+        self._committed_sha256s: set[str] = set()  # Of files that this process has seen in the catalog.
         self._durable_sha256s: set[str] = set()
         self._replacement_count = 0  # Of the data directory.
-        member.set_checkpoint_probe(self._is_pinned_file_durable)
+        member.set_checkpoint_probe(self._list_durable_versions)
 
     async def load_files(self) -> None:
         """Count the files of earlier processes as copies. Call it once, before the member runs."""
 
         def prepare_directory() -> set[str]:
-            temporary_paths = list(self.directory.glob(".tmp*"))  # The next calls may outlast the timeout.
+            # Listed first, since the next calls may outlast the timeout. Releases 0.3.x wrote candidates.
+            temporary_paths = [*self.directory.glob(".tmp*"), *self.directory.glob(".candidate-*")]
             self.directory.mkdir(exist_ok=True)
             for path in temporary_paths:
                 path.unlink()
@@ -88,10 +82,10 @@ class CheckpointStore:
         self._member.replacement_observers.append(self.forget_files)
 
     def forget_files(self) -> None:
-        """Count no file as a copy until `maintain_files` has found it in the replaced data directory."""
+        """Count no file as a copy until it is found in the replaced data directory."""
         self._durable_sha256s.clear()
         self._replacement_count += 1
-        self._signal.notify()
+        self.replacement_signal.notify()
 
     def get_path(self, sha256: str) -> Path:
         return self.directory / f"{sha256}.safetensors"
@@ -115,35 +109,18 @@ class CheckpointStore:
                 await run_disk_call(self._member, state.write_file, path)
             yield path
 
-    async def pin_latest(self, after_version: int, default_kind: WeightKind) -> None:
-        """Pin the current version, unless a command has set or cleared the pin since after_version."""
-        async with self.export_latest(WeightKind) as (path, pool_version):
-            sha256 = await run_disk_call(self._member, hash_file, path)
-            await self.pin_file(
-                path, PinnedCheckpoint(pool_version.version, sha256, default_kind), after_version
-            )
-        # A retry returns the pin of an earlier attempt, which may have ended before its last check.
-        if (pinned := self._member.ledger.control.pinned_checkpoint) and pinned.sha256 != sha256:
-            await self.fetch_verified_file(pinned.sha256)
-            await self._replicate_file(pinned.sha256, [])
-
-    async def pin_file(self, path: Path, checkpoint: PinnedCheckpoint, after_version: int) -> None:
-        """Like pin_latest, for a file in this store's directory, which is renamed."""
-        sha256 = checkpoint.sha256
-        await self.check_pin_space(0)
-        with contextlib.ExitStack() as stack:
-            self._pending_sha256s.append(sha256)
-            stack.callback(self._pending_sha256s.remove, sha256)
+    @contextlib.asynccontextmanager
+    async def add_file(self, path: Path, sha256: str) -> AsyncIterator[None]:
+        """Rename an export to a durable copy, which does not expire during the block."""
+        self._pending_sha256s.append(sha256)
+        try:
             async with self._fetch_lock:
                 await self._publish_file(path, sha256)
-            peers = await self._replicate_file(sha256, [])
-            # The first copies may have expired while later ones were sent. Confirming a copy renews it.
-            peers = await self._replicate_file(sha256, peers)
-            await self._member.execute_command(SetPinnedCheckpoint(checkpoint, after_version=after_version))
-            # No timeout bounds a pause before the commit, so success is reported only after this check.
-            await self._replicate_file(sha256, peers)
+            yield
+        finally:
+            self._pending_sha256s.remove(sha256)
 
-    async def check_pin_space(self, size_bytes: int) -> None:
+    async def check_log_space(self, size_bytes: int) -> None:
         """Raise PoolUnavailableError unless the log can reach its bound after size_bytes more are stored."""
         max_log_bytes = self._cost.get_log_bytes(max(1, len(self._member.get_status().registered_members)))
 
@@ -154,28 +131,28 @@ class CheckpointStore:
                     log_bytes += (data_directory / entry.file_name).stat().st_size
             return shutil.disk_usage(self.directory).free - max(0, max_log_bytes - log_bytes)
 
+        await self._create_directory()
         if (missing_bytes := size_bytes - await run_disk_call(self._member, measure_spare_bytes)) > 0:
             raise PoolUnavailableError(
-                f"{self.directory} has {missing_bytes=} for a pinned checkpoint beside a full round log"
+                f"{self.directory} has {missing_bytes=} for a new checkpoint beside a full round log"
             )
 
-    def list_durable_sha256s(self) -> list[str]:
-        return sorted(self._durable_sha256s)
+    def list_held_sha256s(self) -> list[str]:
+        """Return the files that count as copies, whether or not this server's ledger lists them."""
+        sha256s = sorted(self._durable_sha256s) if self._member.holds_copies else []
+        return [sha256 for sha256 in sha256s if self.get_path(sha256).exists()]
 
-    def has_pinned_file(self) -> bool:
-        """Return whether a checkpoint is pinned and this server has a durable copy."""
-        pinned = self._member.ledger.control.pinned_checkpoint
-        return (
-            pinned is not None
-            and self._member.holds_copies
-            and self._is_pinned_file_durable()
-            and self.get_path(pinned.sha256).exists()
-        )
+    def list_held_versions(self) -> list[int]:
+        """Return the checkpoints of the catalog of which this server has a copy."""
+        if not self._member.holds_copies:
+            return []
+        self._durable_sha256s = set(self.list_held_sha256s())  # Heartbeats then omit a deleted file too.
+        return sorted(self._list_durable_versions())
 
     async def fetch_verified_file(self, sha256: str) -> Path:
         """Return the path of a durable local copy, and download one if it is absent or corrupt.
 
-        The file's lifetime as an unpinned checkpoint starts again.
+        The lifetime of a file that the catalog lacks starts again.
         """
         async with self._fetch_lock:
             await self._member.check_directory()
@@ -184,29 +161,24 @@ class CheckpointStore:
             await run_disk_call(self._member, os.utime, path)
             return path
 
-    async def maintain_files(self) -> None:
-        """Forever: keep an intact copy of the pinned checkpoint and delete the others."""
-        next_scrub_time, delay_seconds = -math.inf, _POLL_SECONDS
-        while True:
-            await self._signal.wait(delay_seconds)
-            previous_delay_seconds, delay_seconds = delay_seconds, _POLL_SECONDS
-            if self._member.get_status().state is MemberState.CATCHING_UP:
-                continue
-            try:
-                async with self._fetch_lock:
-                    if self._member.is_serving:
-                        await self._delete_expired_file()  # First, since it may free space for a download.
-                    if not (pinned := self._member.ledger.control.pinned_checkpoint):
-                        continue
-                    await self._member.check_directory()
-                    if (start_time := time.monotonic()) >= next_scrub_time:
-                        await self._discard_corrupt_file(pinned.sha256)
-                        interval_seconds = (time.monotonic() - start_time) / _SCRUB_TIME_FRACTION
-                        next_scrub_time = start_time + max(interval_seconds, _MIN_SCRUB_INTERVAL_SECONDS)
-                    await self._fetch_file(pinned.sha256)
-            except (PoolUnavailableError, OSError) as error:
-                _logger.warning("%s", error)
-                delay_seconds = min(2 * previous_delay_seconds, self._timeout_seconds)
+    async def discard_corrupt_file(self, sha256: str) -> None:
+        async with self._fetch_lock:
+            await self._member.check_directory()
+            await self._discard_corrupt_file(sha256)
+
+    async def request_copy(self, peer: MemberInfo, sha256: str) -> None:
+        """Return once peer has verified or fetched its copy. Raises one of PEER_ERRORS."""
+        async with self._peers.send_request("PUT", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds):
+            pass
+
+    async def delete_expired_files(self) -> None:
+        async with self._fetch_lock:
+            while self._member.is_serving and self._list_expired_files():
+                await self._member.wait_until_current()  # An outdated ledger could lack a checkpoint.
+                await self._member.check_directory()
+                for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
+                    self._durable_sha256s.discard(path.name.removesuffix(".safetensors"))
+                    await run_disk_call(self._member, path.unlink)
 
     async def _discard_corrupt_file(self, sha256: str) -> None:
         """Rename a local copy that is unreadable or does not match sha256. Needs _fetch_lock."""
@@ -234,7 +206,7 @@ class CheckpointStore:
                 if await self._download_file(peer, sha256):
                     return path
                 # The peer would otherwise count as a holder until its next scrub.
-                await self._request_copy(peer, sha256)
+                await self.request_copy(peer, sha256)
                 reasons.append(f"{peer.member_id}: its copy was corrupt")
             except PEER_ERRORS as error:  # Also an error of the local disk.
                 reasons.append(f"{peer.member_id}: {str(error) or type(error).__name__}")
@@ -254,41 +226,14 @@ class CheckpointStore:
         peers = [info for info in members if info.member_id != member_id]
         return random.sample(peers, len(peers))
 
-    async def _replicate_file(self, sha256: str, preferred_peers: Sequence[MemberInfo]) -> list[MemberInfo]:
-        """Return the peers that have confirmed a durable copy."""
-        status = self._member.get_status()
-        candidates = sorted(self._shuffle_peers(status.members), key=lambda info: info not in preferred_peers)
-        holders = []
-        zones = [info.zone for info in status.members if info.member_id == status.member_id]
-        copy_count = min(COPY_COUNT, len(status.members))
-        while len(zones) < copy_count:
-            if not candidates:
-                raise PoolUnavailableError(f"the checkpoint has {len(zones)} copies; expected {copy_count}")
-            peer = min(candidates, key=lambda info: zones.count(info.zone))
-            candidates.remove(peer)
-            with contextlib.suppress(*PEER_ERRORS):
-                await self._request_copy(peer, sha256)
-                zones.append(peer.zone)
-                holders.append(peer)
-        if not can_lose_any_zone(zones, (info.zone for info in status.members)):
-            raise PoolUnavailableError(
-                f"the checkpoint has copies only in zone={zones[0]!r}; expected 2 zones"
-            )
-        return holders
-
-    async def _request_copy(self, peer: MemberInfo, sha256: str) -> None:
-        """Return once peer has verified or fetched its copy. Raises one of PEER_ERRORS."""
-        async with self._peers.send_request("PUT", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds):
-            pass
-
     async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
         async with request as response, self._create_temporary_path() as path:
-            pinned, size_bytes = self._member.ledger.control.pinned_checkpoint, response.content_length or 0
-            if pinned and pinned.sha256 == sha256:  # Its copies, and a join, come before the log's growth.
+            size_bytes = response.content_length or 0
+            if sha256 in self._list_catalog_sha256s():  # Its copies, and a join, precede the log's growth.
                 self._check_free_space(round(size_bytes / self._reader.weight_bytes))
             else:
-                await self.check_pin_space(size_bytes)
+                await self.check_log_space(size_bytes)
             await run_disk_call(self._member, path.touch)  # An empty copy has no chunk.
             async for chunk in response.content.iter_any():
                 await run_disk_call(self._member, _append_chunk, path, chunk)
@@ -321,25 +266,26 @@ class CheckpointStore:
             raise OSError(f"{self.directory} was replaced while {sha256=} was synced")
         self._durable_sha256s.add(sha256)
 
-    def _is_pinned_file_durable(self) -> bool:
-        pinned = self._member.ledger.control.pinned_checkpoint
-        return pinned is not None and pinned.sha256 in self._durable_sha256s
+    def _list_durable_versions(self) -> frozenset[int]:
+        """Like `list_held_versions`, without access to the disk."""
+        checkpoints = get_catalog(self._member.ledger.control).checkpoints
+        return frozenset(entry.version for entry in checkpoints if entry.sha256 in self._durable_sha256s)
 
-    async def _delete_expired_file(self) -> None:
-        """Needs _fetch_lock."""
-        if self._list_expired_files():
-            await self._member.wait_until_current()  # An outdated ledger could lack the pin.
-            await self._member.check_directory()
-            for path in self._list_expired_files()[:1]:  # The list is outdated after an await.
-                self._durable_sha256s.discard(path.name.removesuffix(".safetensors"))
-                await run_disk_call(self._member, path.unlink)
+    def _list_catalog_sha256s(self) -> set[str]:
+        return {entry.sha256 for entry in get_catalog(self._member.ledger.control).checkpoints}
 
     def _list_expired_files(self) -> list[Path]:
-        pinned = self._member.ledger.control.pinned_checkpoint
-        retained_sha256s = [*self._pending_sha256s, *([pinned.sha256] if pinned else [])]
-        expiry_time = time.time() - _UNPINNED_LIFETIME * self._timeout_seconds
-        paths = (path for path in self.directory.glob("[!.]*") if path.stem not in retained_sha256s)
-        return [path for path in paths if path.stat().st_mtime < expiry_time]
+        if self._member.get_rollback_evidence():  # A file may be in the catalog of the lost versions.
+            return []
+        catalog_sha256s, paths = self._list_catalog_sha256s(), list(self.directory.glob("[!.]*"))
+        self._committed_sha256s = (self._committed_sha256s | catalog_sha256s) & {path.stem for path in paths}
+        expiry_time = time.time() - _UNCOMMITTED_LIFETIME * self._timeout_seconds
+        return [
+            path
+            for path in paths
+            if path.stem not in {*catalog_sha256s, *self._pending_sha256s}
+            and (path.stem in self._committed_sha256s or path.stat().st_mtime < expiry_time)
+        ]
 
 
 def _append_chunk(path: Path, chunk: bytes) -> None:
