@@ -127,34 +127,6 @@ def test_damaged_position_embedding_in_an_earlier_graph_is_refused(tmp_path):
         check_job(job)
 
 
-@pytest.mark.parametrize(
-    ("name", "text", "damaged_text"),
-    [
-        ("config.json", '"rope_theta": 1', '"rope_theta": 3'),
-        ("config.json", '"layer_norm_eps": 1e-05', '"layer_norm_eps": 1e-01'),
-        ("tokenizer.json", '"add_prefix_space": false', '"add_prefix_space": true'),
-        ("tokenizer.json", '"#": ', '"\\u0003": '),
-        pytest.param(
-            "tokenizer_config.json",
-            '"model_max_length"',
-            '"model_max_lengtj"',
-            marks=pytest.mark.xfail(strict=True, reason="the job has no second copy of it (journal/0857)"),
-        ),
-    ],
-)
-def test_export_refuses_a_damaged_file_of_an_earlier_job(tmp_path, capsys, name, text, damaged_text):
-    job = copy_tiny_job(tmp_path / "job")
-    (job.path / "checksums.json").unlink()
-    path = job.huggingface_directory / name
-    path.write_text(path.read_text().replace(text, damaged_text))
-
-    # Without a credential, the command ends after its checks of the job.
-    arguments = [f"--job-directory={job.path}", f"--credential={tmp_path / 'missing'}"]
-    arguments += [f"--output-directory={tmp_path / 'model'}", "--url=https://127.0.0.1:1"]
-    assert main(["export", *arguments]) == 1
-    assert f"{name} is damaged" in capsys.readouterr().err
-
-
 def test_only_the_unused_graph_may_be_missing(tmp_path):
     job = copy_tiny_job(tmp_path / "job")
     checksums = json.loads((job.path / "checksums.json").read_text())

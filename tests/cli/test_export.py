@@ -17,14 +17,12 @@ from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
-from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.operations.client import OperatorClient
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
 from splittune.protocol.messages import WeightKind
-from tests.device.test_recovery import flip_middle_bit
 from tests.support.jobs import copy_tiny_job
-from tests.support.models import SAMPLE_NOTES, build_model, save_model
+from tests.support.models import SAMPLE_NOTES
 
 DEVICE_ID = "handheld-1"
 
@@ -191,13 +189,12 @@ def test_successor_job_from_another_model_needs_the_revocations_of_the_pool(tmp_
     assert read_access_rules(tmp_path / "successor").revoked_device_ids == {"stolen"}
 
 
-@pytest.mark.parametrize("command_name", ["export", "backup"])
-def test_earlier_job_is_compared_with_a_servers_copy(pool, tmp_path, capsys, command_name):
+def test_backup_compares_an_earlier_job_with_a_servers_copy(pool, tmp_path, capsys):
     job = JobDirectory(shutil.copytree(pool.job.path, tmp_path / "copy"))
     (job.path / "checksums.json").unlink()  # As in a job of release 0.3.0.
     path = job.huggingface_directory / "tokenizer_config.json"
     path.write_text(path.read_text().replace('"model_max_length"', '"model_max_lengtj"'))
-    command = [command_name, f"--job-directory={job.path}", f"--url={pool.urls[0]}", "--timeout-seconds=120"]
+    command = ["backup", f"--job-directory={job.path}", f"--url={pool.urls[0]}", "--timeout-seconds=120"]
     command.append(f"--output-directory={tmp_path / 'output'}")
 
     assert main(command) == 1
@@ -210,18 +207,3 @@ def test_earlier_job_is_compared_with_a_servers_copy(pool, tmp_path, capsys, com
 
     shutil.copy(pool.job.huggingface_directory / "chat_template.jinja", job.huggingface_directory)
     assert main(command) == 0
-
-
-def test_export_compares_the_position_weights_of_an_earlier_job(tmp_path, capsys):
-    model = save_model(build_model("opt"), tmp_path / "model")
-    job = prepare_job(PrepareOptions(model=model), tmp_path / "job")
-    (job.path / "checksums.json").unlink()
-    copy = JobDirectory(shutil.copytree(job.path, tmp_path / "copy"))
-    flip_middle_bit(copy.position_weights_path)
-    with LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool:
-        pool.start_servers()
-        options = f"--job-directory={copy.path}", f"--output-directory={tmp_path / 'output'}"
-
-        assert main(["export", *options, f"--url={pool.urls[0]}", "--timeout-seconds=120"]) == 1
-
-    assert f"{copy.position_weights_path} differs from a server's copy" in capsys.readouterr().err

@@ -18,10 +18,12 @@ from splittune.device import Device
 from splittune.device.replay.front import Front, read_header
 from splittune.device.state import SNAPSHOT_FORMAT_VERSION
 from splittune.job.bundle import MANIFEST_FILE_NAME
+from splittune.job.checksums import has_checksums
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import Grant
 from tests.server.test_process import wait_until
 from tests.support.backups import load_state
+from tests.support.models import build_model, save_model
 from tests.support.raw_devices import RawDevice, retry_refusals
 from tests.support.release import ReleasedPool, run_command
 from tests.upgrade.deployment import (
@@ -285,6 +287,9 @@ def test_released_job_exports_completes_and_has_a_successor(deployment):
 
     deployment.pool.upgrade_servers(signal.SIGTERM)
 
+    if not has_checksums(deployment.pool.job):
+        model_option = f"--model={save_model(build_model(), directory / 'original')}"
+        subprocess.run([*CURRENT, "upgrade-job", deployment.job_options[0], model_option], check=True)
     assert export_weights(CURRENT, "model") == expected_hash
     assert run_command(released, *completion_arguments, *deployment.url_options) == expected_completion
     completion = run_command(CURRENT, *completion_arguments, *deployment.url_options)["completion"]

@@ -42,24 +42,22 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
-    from splittune.job.checksums import verify_job_files
+    from splittune.job.checksums import require_checksums, verify_job_files
     from splittune.job.settings import JobDirectory
-    from splittune.model.preparation.export import verify_export_files, write_model
+    from splittune.model.preparation.export import write_model
     from splittune.model.preparation.export_source import ExportSource
-    from splittune.operations.job_comparison import compare_job_files
     from splittune.protocol.access import write_access_rules
 
     job = JobDirectory(arguments.job_directory)
     check_directory_is_empty("output_directory", arguments.output_directory)
+    require_checksums(job)
     verify_job_files(job)
-    verify_export_files(job)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
     with open_job_client(arguments, job) as client:
         current = client.get_version()
         job.check_job_id(current.job_id)
-        compare_job_files(client, job, [job.huggingface_directory, job.position_weights_path], job.path)
         access_rules = client.get_access_rules()
         checkpoint_file, kind = _download_checkpoint(client, arguments, existing_directory)
         checkpoint, back_weights = checkpoint_file.pool_version, checkpoint_file.get_weights(kind)

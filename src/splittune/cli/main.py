@@ -34,10 +34,11 @@ COMMAND_GROUPS = {
     "Watch and control a pool": "status pause resume extend revoke limit-site check-removal",
     "Change a pool's durability": "set-durability shrink",
     "Manage certificates": "rotate-certificate issue-balancer-certificate issue-monitor-credential",
-    "Back up and recover": "backup restore confirm-access inspect-log recover-metadata",
+    "Back up and recover": "backup restore confirm-access inspect-log recover-metadata upgrade-job",
     "Measure and check": "compare verify bench fleet merge-reports",
 }
-FULL_EXTRA_COMMANDS = ("bench", "compare", "demo", "evaluate", "export", "prepare")  # They use PyTorch.
+# They use PyTorch.
+FULL_EXTRA_COMMANDS = ("bench", "compare", "demo", "evaluate", "export", "prepare", "upgrade-job")
 _SERVER_INSTALL_COMMAND = "pip install '.[server]'"
 # Commands that remove their partial output when they are interrupted.
 _STAGING_COMMANDS = ("backup", "export", "prepare", "restore")

@@ -11,7 +11,8 @@ import msgspec
 from safetensors import SafetensorError, safe_open
 
 from splittune.common.checked_file import DamagedFileError
-from splittune.common.durability import hash_file
+from splittune.common.durability import commit_file, hash_file, sync_path
+from splittune.common.errors import InvalidInputError
 from splittune.job import bundle
 from splittune.job.settings import JobDirectory
 from splittune.protocol.access import ACCESS_RULES_FILE_NAME, read_access_rules
@@ -32,7 +33,23 @@ def has_checksums(job: JobDirectory) -> bool:
 def write_checksums(job: JobDirectory) -> None:
     checksums = compute_job_checksums(job)
     checksums[ACCESS_RULES_FILE_NAME] = hash_file(job.path / ACCESS_RULES_FILE_NAME)
-    (job.path / _FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
+    temporary_path = job.path / f".{_FILE_NAME}.tmp"
+    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(checksums)) + b"\n")
+    commit_file(temporary_path, job.path / _FILE_NAME)
+
+
+def delete_checksums(job: JobDirectory) -> None:
+    (job.path / _FILE_NAME).unlink(missing_ok=True)
+    sync_path(job.path)
+
+
+def require_checksums(job: JobDirectory) -> None:
+    if not has_checksums(job):
+        raise InvalidInputError(
+            f"{job.path} has no {_FILE_NAME}, like every job from before release 0.3.1; run "
+            f"`splittune upgrade-job --job-directory {job.path} --model MODEL` once, with the model that "
+            "the job was prepared from"
+        )
 
 
 def verify_job_files(job: JobDirectory) -> None:

@@ -108,6 +108,8 @@ def test_template_names_the_bos_token_as_converters_expect(tmp_path, start_name)
     first_item, _ = processor.get("processors", [processor])[-1]["single"]
     bos_token = json.loads((directory / "tokenizer_config.json").read_text())["bos_token"]
     assert first_item["SpecialToken"]["id"] == bos_token == ("<s>" if start_name else END_OF_TEXT)
+    pair_tokens = transformers.AutoTokenizer.from_pretrained(directory)("a", "b").tokens()
+    assert pair_tokens == [bos_token, "a", *([bos_token] if start_name else []), "b"]
 
 
 @pytest.mark.parametrize(

@@ -1,33 +1,26 @@
 """Conversion of a job's weights into a directory that Transformers loads."""
 
-import json
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
 import torch
 import transformers
 from huggingface_hub.errors import StrictDataclassError
-from tokenizers import Tokenizer
 from torch import Tensor
 from transformers.utils import GENERATION_CONFIG_NAME
 
-from splittune.common.checked_file import DamagedFileError
 from splittune.common.errors import InvalidInputError
 from splittune.common.staging import stage_directory
 from splittune.job.architecture import WeightShapes
-from splittune.job.bundle import TOKENIZER_FILE_NAME
-from splittune.job.checksums import REMEDY, has_checksums
 from splittune.job.settings import JobDirectory
 from splittune.model.families import (
     ModelConfig,
     convert_from_canonical,
     list_transformers_4_options,
-    read_architecture,
 )
 from splittune.model.job_weights import load_front_weights
 from splittune.model.preparation.base_model import read_base_model, write_base_model
@@ -87,43 +80,6 @@ def check_export(job: JobDirectory) -> None:
         except (ValueError, TypeError, StrictDataclassError) as error:
             reason = " ".join(str(error).split())
             raise InvalidInputError(f"Transformers could not export the trained model: {reason}") from error
-
-
-def verify_export_files(job: JobDirectory) -> None:
-    """Compare the export files of a job without checksums with its settings and its bundle's tokenizer.
-
-    Raises InvalidInputError. Call it after `verify_job_files`, which covers that tokenizer.
-    """
-    if has_checksums(job):
-        return
-    config = _build_empty_model(job).config
-    values = msgspec.structs.asdict(read_architecture(config))
-    expected_values = msgspec.structs.asdict(job.load_settings().architecture)
-    frequencies = values.pop("rotary_frequencies"), expected_values.pop("rotary_frequencies")
-    names = [name for name, value in expected_values.items() if values[name] != value]
-    if len(frequencies[0]) != len(frequencies[1]) or not np.allclose(*frequencies, atol=0):
-        names.append("rotary_frequencies")
-    _reject_differences(job.huggingface_directory / transformers.CONFIG_NAME, names, job.settings_path)
-
-    bundle_path = job.bundle_directory / TOKENIZER_FILE_NAME
-    parts = _describe_tokenizer(_build_tokenizer(job, config).tokenizer)
-    expected_parts = _describe_tokenizer(Tokenizer.from_file(str(bundle_path)))
-    names = [name for name, part in expected_parts.items() if parts[name] != part]
-    _reject_differences(job.huggingface_directory / TOKENIZER_FILE_NAME, names, bundle_path)
-
-
-def _describe_tokenizer(tokenizer: Tokenizer) -> dict[str, object]:
-    """Return the parts that convert between a note's text and its token ids."""
-    content = json.loads(tokenizer.to_str())
-    parts = {name: content[name] for name in ("normalizer", "pre_tokenizer", "model", "decoder")}
-    return parts | {"vocabulary": tokenizer.get_vocab()}
-
-
-def _reject_differences(path: Path, names: list[str], reference_path: Path) -> None:
-    if names:
-        raise DamagedFileError(
-            f"{path} is damaged: it differs from {reference_path} in {', '.join(names)}; {REMEDY}"
-        )
 
 
 def _build_empty_model(job: JobDirectory) -> Any:

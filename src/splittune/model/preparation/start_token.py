@@ -1,5 +1,6 @@
 """The special tokens that a tokenizer adds around a text."""
 
+import itertools
 import json
 from typing import Any
 
@@ -47,12 +48,10 @@ def set_start_token(tokenizer: Tokenizer, token: str, token_id: int) -> Tokenize
 
 
 def _replace_prefixes(template: _Template, old_name: str | None, name: str) -> _Template:
-    """Rename the token old_name wherever it precedes a text. If it is None, add name before each text."""
-    items: _Template = []
-    for item in template:
-        if "Sequence" in item and old_name is None:
-            items.append({"SpecialToken": {"id": name, "type_id": item["Sequence"]["type_id"]}})
-        elif "Sequence" in item and items and items[-1].get("SpecialToken", {}).get("id") == old_name:
-            items[-1]["SpecialToken"]["id"] = name
-        items.append(item)
-    return items
+    """Rename the token old_name wherever it precedes a text. If it is None, start template with name."""
+    if old_name is None:
+        return [{"SpecialToken": {"id": name, "type_id": 0}}, *template]
+    for item, next_item in itertools.pairwise(template):
+        if "Sequence" in next_item and item.get("SpecialToken", {}).get("id") == old_name:
+            item["SpecialToken"]["id"] = name
+    return template

@@ -36,6 +36,8 @@ def renumber_token_options(options: Options, new_ids: Mapping[int, int]) -> Opti
     def renumber_value(value: Any) -> Any:
         if not isinstance(value, list):
             return new_ids.get(value)
-        return [item for item in map(renumber_value, value) if item is not None]
+        # A sequence is removed as a whole, since its part in bad_words_ids would forbid other words.
+        items = map(renumber_value, (item for item in value if new_ids.keys() >= {*list_token_ids(item)}))
+        return [item for item in items if item is not None]
 
     return {name: renumber_value(value) for name, value in select_token_options(options).items()}
