@@ -2,11 +2,10 @@
 
 import functools
 import heapq
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
-from splittune.protocol.durability import COPY_COUNT as COPY_COUNT
-from splittune.protocol.durability import get_attainable_policy, is_durable
+from splittune.protocol.durability import COPY_COUNT, get_attainable_policy, is_durable
 
 HOLDER_COUNT = COPY_COUNT + 1  # So a commit never waits for the slowest holder.
 
@@ -80,7 +79,3 @@ def _select_holders(first: int, zones: Sequence[str], holder_count: int) -> tupl
         holders.append(min(candidates, key=lambda rank: sum(zones[rank] == zones[h] for h in holders)))
         candidates.remove(holders[-1])
     return tuple(holders)
-
-
-def can_lose_any_zone(holder_zones: Iterable[str], server_zones: Iterable[str]) -> bool:
-    return len(set(holder_zones)) >= get_attainable_policy(server_zones).min_zone_count
