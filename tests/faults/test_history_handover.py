@@ -33,7 +33,7 @@ def wait_for_delayed_stop(deployment, index):
 
 
 def assert_data_is_complete(deployment, index, pinned):
-    with deployment.create_client([index]) as client:
+    with deployment.create_client([index], is_from_survivor=True) as client:
         step_count = client.get_version().step_count
         assert np.array_equal(client.read_steps(1, step_count)["step_number"], np.arange(step_count) + 1)
         assert client.download_checkpoint(is_pinned=True).version == pinned.version
