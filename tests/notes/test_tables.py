@@ -50,6 +50,7 @@ def test_export_is_refused_without_its_dialect_and_read_with_it(parse_texts, dia
         ('text,site\n"two\\\nlines",x\n', "backslash", ["two\nlines"]),
         ("site\ttext\nx\ttwo\\\nlines\n", "unquoted-backslash", ["two\nlines"]),
         ("text\ntwo\\nlines\n\\\\N\n", "unquoted-backslash", ["two\nlines", "\\N"]),
+        ('text,site\n"two\r\\\nlines\\\n\\\nend",x\n', "backslash", ["two\nlines\n\nend"]),
         ("text,site\nwet\\, torn,x\n", "unquoted-backslash", ["wet, torn"]),
         ('site\ttext\nx\t"wet\ny\tpipe 12"\n', "unquoted", ['"wet', 'pipe 12"']),
         ('text|site\n"wet" box|x\n', "unquoted", ['"wet" box']),
@@ -59,6 +60,37 @@ def test_one_value_of_another_dialect_is_refused_without_it(parse_texts, content
     with pytest.raises(InvalidInputError, match=rf"line 2: .*--csv-dialect.* {dialect} "):
         parse_texts(content, "a.tsv")
     assert parse_texts(content, "a.tsv", csv_dialect=dialect) == expected_texts
+
+
+@pytest.mark.parametrize("delimiter", ["\t", "|"])
+@pytest.mark.parametrize("texts", [['"fragile"', "bin empty"], ['cut to 6"', '"do not stack"']])
+def test_quoted_note_in_an_unquoted_export_is_refused_without_its_dialect(parse_texts, delimiter, texts):
+    content = "".join(f"{text}{delimiter}site\n" for text in ["text", *texts])
+    with pytest.raises(InvalidInputError, match=r"line 3: .*--csv-dialect.* unquoted "):
+        parse_texts(content)
+    assert parse_texts(content, csv_dialect="unquoted") == texts
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        '"bin empty"\n"wet, torn"\n"ok"',  # PostgreSQL's FORCE_QUOTE
+        '"bin empty"\n"wet, torn"\nok',  # sqlite3 -csv
+        'bin empty\n"wet, torn"\nok',  # Excel
+    ],
+)
+def test_tab_separated_output_of_a_quoting_writer_needs_no_dialect(parse_texts, rows):
+    content = "".join(f"{row}\tsite\n" for row in ["text", *rows.split("\n")])
+    assert parse_texts(content) == ["bin empty", "wet, torn", "ok"]
+
+
+def test_dialect_applies_to_an_export_without_a_header(parse_texts):
+    content = "two\\nlines\n\\N\nC:\\\\new\n"
+    assert parse_texts(content, "a.txt") == ["two\\nlines", "C:\\\\new"]
+    assert parse_texts(content, "a.txt", csv_dialect="unquoted-backslash") == ["two\nlines", "C:\\new"]
+    for content, dialect in (("two\\\nlines\n", "unquoted-backslash"), ('"bin empty"\n', "backslash")):
+        with pytest.raises(InvalidInputError, match=r"line 1: .*header"):
+            parse_texts(content, "a.txt", csv_dialect=dialect)
 
 
 @pytest.mark.parametrize("dialect", EXPORTS)
@@ -123,12 +155,34 @@ def test_valid_csv_has_its_standard_reading(parse_texts, content, expected_texts
         "id,text,comment\n1,ok,\n2,bin 4 empty, picked from reserve,\n",
         "id,text,comment\n1,ok,\n2,bins A1,A2 empty,\n",
         "text,\nok,\nwet, torn\n",
-        "id,text,site\n\n1,line one\nline two,north\n",
+        "id,text,site\n1,line one\nline two,north\n",
+        "id,text,site\n1,line one\nline two\nline three,north\n",
+        "id,site,text\n1,north,line one\nline two, and more\n",
+        "id,text,site\n\n1,line one\nline two, and more,north\n",
+        'id,text,comment\n1,ok,\n2,label says, "fragile",\n',
+        "text,site\nbin empty,north\nExported on Monday\n",
+        "text;site\nbin empty;north\nwet; torn;\n",
     ],
 )
 def test_row_of_another_width_is_an_error(parse_texts, content):
     with pytest.raises(InvalidInputError, match=r"line 3: the row has \d fields"):
         parse_texts(content)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "text,device_id,site\nfirst,h1\nsecond,h2\n",
+        "id,text,site\n1,first\n2,second,north\n",
+        "id,text,site,comment\n1,first,north\n2,second,north\n",
+        "id,text\n1,first,\n2,second,,\n",
+        'text,site\n"first","north",\n"second","north",\n',
+        "text;site\nfirst;north;\nsecond;north;\n",
+        "text\tsite\nfirst\tnorth\t\nsecond\tnorth\n",
+    ],
+)
+def test_row_may_omit_or_add_trailing_empty_fields(parse_texts, content):
+    assert parse_texts(content) == ["first", "second"]
 
 
 def test_unused_column_may_fill_the_limit_of_a_row(parse_texts):

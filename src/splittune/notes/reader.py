@@ -20,6 +20,7 @@ from splittune.notes.tables import (
     MAX_HEADER_LINE_NUMBER,
     NULL_VALUES,
     CsvParser,
+    decode_escapes,
     normalize_field_name,
     split_field_names,
 )
@@ -75,6 +76,7 @@ class NotesReader:
         self._path = path
         self.file_format = notes_format.select_file_format(path)
         self._is_format_explicit = notes_format.file_format is not None
+        self._dialect = notes_format.csv_dialect
         self._columns = notes_format.get_columns()
         self._used_columns = self._columns[:1] if reads_only_text else self._columns[:]
         self._id_column = normalize_field_name(notes_format.id_column or "")
@@ -151,9 +153,17 @@ class NotesReader:
                         self._path, line_number, f"{text!r:.80} looks like {cause}, {hint}"
                     )
                 self._has_content = True
+                if self._dialect in ("backslash", "unquoted-backslash"):
+                    text = self._decode_exported_line(line_number, text)
                 yield Note(
                     self._validate_text(line_number, text), note_id=self._get_id(line_number, {}, text)
                 )
+
+    def _decode_exported_line(self, line_number: int, line: str) -> str:
+        if self._dialect == "backslash" or (len(line) - len(line.rstrip("\\"))) % 2:
+            cause = "an export with quotes, or with a backslash at the end of a line, needs a header row"
+            raise build_line_error(self._path, line_number, f"{cause} and --notes-format csv")
+        return decode_escapes(line).strip()
 
     def _describe_other_format(self, line_number: int, line: str) -> str | None:
         """Return the format and its remedy if a file whose name selected plain text has another one."""

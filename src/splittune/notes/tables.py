@@ -25,6 +25,11 @@ _UNDERLINE = re.compile(r"[ |]*---?[-,;\t| ]*")
 _ROW_COUNT = re.compile(r"\(\d+ rows?( affected)?\)")
 _TEXT_FORMULA = re.compile(r'="([^"]*)"')  # Makes a spreadsheet keep a number's leading zeros.
 _ESCAPE = re.compile(r"\\(r\\n|.)", re.DOTALL)
+# MySQL escapes only the LF of a CR LF, so the CR arrives as a line break of its own.
+_UNESCAPED_CARRIAGE_RETURN = r"\n(?=\\\n)"
+_ESCAPE_OR_CARRIAGE_RETURN = re.compile(f"{_ESCAPE.pattern}|{_UNESCAPED_CARRIAGE_RETURN}", re.DOTALL)
+_QUOTED_VALUE = re.compile(r'"[^"]*"?')
+_SINGLE_LINE_COLUMNS = ("device_id", "site")
 _ESCAPED_CHARACTERS = {
     "r\\n": "\n",
     "r": "\n",
@@ -56,6 +61,13 @@ def split_field_names(line: str, delimiter: str) -> list[str]:
     return names
 
 
+def decode_escapes(value: str) -> str:
+    """Replace the backslash escapes of PostgreSQL and MySQL."""
+    return _ESCAPE_OR_CARRIAGE_RETURN.sub(
+        lambda match: _ESCAPED_CHARACTERS.get(match[1], match[1] or ""), value
+    )
+
+
 class CsvParser:
     """The header is the first row that names columns[0]. Only narrower title rows may precede it."""
 
@@ -74,6 +86,11 @@ class CsvParser:
         self._delimiter = ""
         self._max_field_count = 0  # Includes the header's trailing empty fields.
         self._header_line_number = 0
+        self._previous_field_count = 0
+        self._short_row: tuple[int, int] | None = None  # The last one's line number and field count.
+        self._has_unquoted_prose = False
+        self._is_rfc_4180 = True  # Databases write unquoted values and \n only in other formats.
+        self._quoting_evidence: set[Literal["quoted", "unquoted"]] = set()
         self._row_lines: list[Line] = []  # Of the row that is being parsed.
         csv.field_size_limit(max(csv.field_size_limit(), MAX_LINE_CHARACTERS))  # The limit is process-wide.
 
@@ -127,7 +144,7 @@ class CsvParser:
                 if self._is_repeated_header(line):
                     self._set_header(line_number, line)
                 else:
-                    yield line_number, self._build_row(line_number, values)
+                    yield line_number, self._build_row(line_number, line, values)
         except csv.Error as error:
             if is_complete or not has_ended:
                 detail = str(error).replace(f"'{_UNUSED_DELIMITER}'", "end of line")
@@ -136,23 +153,57 @@ class CsvParser:
                     self._path, self._row_lines[0][0], f"{cause}, or {_DIALECT_HINT}"
                 ) from error
 
-    def _build_row(self, line_number: int, values: list[str]) -> dict[str, str]:
+    def _build_row(self, line_number: int, line: str, values: list[str]) -> dict[str, str]:
         names = self._names
-        if not len(names) <= len(values) <= self._max_field_count or "".join(values[len(names) :]).strip():
-            cause = f"the row has {len(values)} fields but the header has {len(names)}"
-            hint = f"write every field, and quote values that contain {self._delimiter!r} or a line break"
-            raise build_line_error(self._path, line_number, f"{cause}; {hint}, or {_DIALECT_HINT}")
-        row = {name: value for name, value in zip(names, values, strict=False) if name in self._columns}
+        self._check_field_count(line_number, line, values)
+        fields = itertools.zip_longest(names, values, fillvalue="")
+        row = {name: value for name, value in fields if name in self._columns}
         if self._dialect is None:
             for value in row.values():
                 self._reject_other_dialect(line_number, value)
+            if not self._is_rfc_4180:
+                self._reject_literal_quotes(line_number, line, row[self._columns[0]])
         return {name: self._decode_value(value) for name, value in row.items()}
+
+    def _check_field_count(self, line_number: int, line: str, values: list[str]) -> None:
+        if len(values) != len(self._names) and not self._differs_only_in_empty_fields(line, values):
+            raise self._build_width_error(line_number, len(values))
+        self._previous_field_count = len(values)
+        if len(values) < len(self._names):
+            self._short_row = line_number, len(values)
+        # If notes have unquoted delimiters, a fragment of a row can have any width.
+        if (separator := f"{self._delimiter} ") in line and separator in _QUOTED_VALUE.sub("", line):
+            self._has_unquoted_prose = True
+        if self._short_row and self._has_unquoted_prose:
+            raise self._build_width_error(*self._short_row)
+
+    def _build_width_error(self, line_number: int, field_count: int) -> InvalidInputError:
+        cause = f"the row has {field_count} fields but the header has {len(self._names)}"
+        hint = f"write every field, and quote values that contain {self._delimiter!r} or a line break"
+        return build_line_error(self._path, line_number, f"{cause}; {hint}, or {_DIALECT_HINT}")
+
+    def _differs_only_in_empty_fields(self, line: str, values: list[str]) -> bool:
+        """Return False if a footer, or an unquoted line break or delimiter, can explain the row's width."""
+        names, previous_count = self._names, self._previous_field_count
+        index = names.index(self._columns[0])
+        if len(values) < len(names):
+            completes_previous_row = (
+                previous_count + len(values) - 1 == len(names)
+                and names[previous_count - 1] not in _SINGLE_LINE_COLUMNS
+            )
+            return len(values) > max(index, 1) and not completes_previous_row
+        if "".join(values[len(names) :]).strip():
+            return False
+        if len(values) <= self._max_field_count or not "".join(values[index + 1 :]).strip():
+            return True
+        separator = "," if self._delimiter == "," else f"{self._delimiter} "  # As in prose.
+        return values[index] + separator not in line
 
     def _decode_value(self, value: str) -> str:
         if value.strip() in NULL_VALUES:
             return ""
         if self._has_escapes:
-            value = _ESCAPE.sub(lambda match: _ESCAPED_CHARACTERS.get(match[1], match[1]), value)
+            value = decode_escapes(value)
         value = value.strip()
         return match[1].strip() if (match := _TEXT_FORMULA.fullmatch(value)) else value
 
@@ -160,9 +211,7 @@ class CsvParser:
         """Raise if a database's export has the same bytes as value, with another meaning."""
         if "\\" not in value and "\n" not in value:
             return
-        # Databases write unquoted values and \n only in the formats that RFC 4180 does not cover.
-        is_single_column_csv = self._delimiter == _UNUSED_DELIMITER and ".csv" in self._path.name.lower()
-        is_rfc_4180 = self._delimiter in ",;" or is_single_column_csv
+        is_rfc_4180 = self._is_rfc_4180
         escapes = set(_ESCAPE.findall(value if is_rfc_4180 else value + "\n"))
         if escapes and escapes <= {"\\", "\n", *(() if is_rfc_4180 else ("n", "r", "t", "r\\n"))}:
             cause = "may contain backslash escapes"
@@ -170,8 +219,22 @@ class CsvParser:
             cause = "may be several rows that a literal quote joins"
         else:
             return
+        raise self._build_dialect_error(line_number, f"the value {value!r:.60} {cause}")
+
+    def _reject_literal_quotes(self, line_number: int, line: str, value: str) -> None:
+        """Raise once the file has needless quotes, and also a value that their writer would have quoted."""
+        if f'"{value}"' in line:
+            if value == value.strip() != "" and not {*value} & {*CSV_DELIMITERS, '"', "\n"}:
+                self._quoting_evidence.add("quoted")
+        elif (" " in value.strip() or '"' in value) and value in line and '""' not in line:
+            self._quoting_evidence.add("unquoted")
+        if len(self._quoting_evidence) > 1:
+            cause = "only some values are in quotes, so the quotes may be part of those values"
+            raise self._build_dialect_error(line_number, cause)
+
+    def _build_dialect_error(self, line_number: int, cause: str) -> InvalidInputError:
         hint = f"{_DIALECT_HINT}, or standard if the value is right"
-        raise build_line_error(self._path, line_number, f"the value {value!r:.60} {cause}; {hint}")
+        return build_line_error(self._path, line_number, f"{cause}; {hint}")
 
     def _find_header(self, lines: Iterator[Line]) -> bool:
         for line_number, line in lines:
@@ -187,6 +250,9 @@ class CsvParser:
                         raise self._build_header_error()  # An earlier row is the header.
                     # A file with one column has no delimiter, so its commas are part of the values.
                     self._delimiter = delimiter if delimiter in line else _UNUSED_DELIMITER
+                    self._is_rfc_4180 = self._delimiter in ",;" or (
+                        delimiter not in line and ".csv" in self._path.name.lower()
+                    )
                     self._set_header(line_number, line)
                     return True
             self._title_lines.append((line_number, line))
@@ -208,7 +274,7 @@ class CsvParser:
         self._max_field_count = len(
             next(csv.reader([line], delimiter=self._delimiter, skipinitialspace=True))
         )
-        self._header_line_number = line_number
+        self._header_line_number, self._previous_field_count = line_number, 0
         for column in self._columns:
             if self._names.count(column) > 1:
                 raise build_line_error(self._path, line_number, f"the header repeats the {column!r} column")
