@@ -79,8 +79,13 @@ def test_stored_job_with_inexact_arithmetic_opens_with_the_default(job, lines):
 
 @pytest.mark.parametrize("pool", [{"precision": "int8"}, {"uses_int8_passes": True}])
 def test_new_job_cannot_select_inexact_arithmetic(job, pool):
-    with pytest.raises(InvalidInputError, match=next(iter(pool))):
+    with pytest.raises(InvalidInputError, match=rf"pool\.{next(iter(pool))}=.* removed .* omit it"):
         apply_overrides(job.load_settings(), {"pool": pool})
+
+
+def test_removed_setting_may_be_turned_off(job):
+    settings = job.load_settings()
+    assert apply_overrides(settings, {"pool": {"uses_midpoint_gradient": False}}) == settings
 
 
 def test_missing_job_suggests_prepare(tmp_path):

@@ -23,6 +23,18 @@ def migrate_pool_section(section: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
+def reject_removed_settings(section: Mapping[str, Any]) -> dict[str, Any]:
+    """Like `migrate_pool_section`, for an operator's new choice, which must not be replaced silently."""
+    migrated = migrate_pool_section(section)
+    for name, value in section.items():
+        if value is not migrated.get(name, False):
+            raise InvalidInputError(
+                f"pool.{name}={value!r} was removed in release 0.4.0, because its results were inexact; "
+                "omit it"
+            )
+    return migrated
+
+
 def get_max_logged_round_count(snapshot_interval_versions: int) -> int:
     """Return the length of a log at which the next round waits for the snapshot that is being written."""
     return snapshot_interval_versions + max(4, snapshot_interval_versions // 4)

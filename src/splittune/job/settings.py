@@ -13,7 +13,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import BundleManifest, TensorSpecification, load_manifest
 from splittune.job.device_settings import DeviceSettings
-from splittune.job.pool_settings import PoolSettings, migrate_pool_section
+from splittune.job.pool_settings import PoolSettings, migrate_pool_section, reject_removed_settings
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
 JOB_FORMAT_VERSION = 3
@@ -112,6 +112,8 @@ def apply_overrides(settings: SettingsT, overrides: Mapping[str, Any]) -> Settin
     for name, value in overrides.items():
         is_section = isinstance(value, Mapping) and isinstance(table.get(name), dict)
         table[name] = {**table[name], **value} if is_section else value
+    if isinstance(table["pool"], dict):
+        table["pool"] = reject_removed_settings(table["pool"])
     try:
         return msgspec.convert(table, type(settings))
     except msgspec.ValidationError as error:
