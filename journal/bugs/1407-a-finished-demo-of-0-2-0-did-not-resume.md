@@ -17,4 +17,4 @@ at once, with the cause and the command that reaches the pool.
 
 **Tests.** `tests/upgrade/test_demo.py`, and `test_upgrade_stops_if_an_absent_server_may_have_the_optimizer_state` in `tests/upgrade/test_stored_state.py`.
 
-**Cost.** A state whose every copy is damaged cannot be told from one that was never written, and also starts empty.
+**Cost.** A state whose every copy was damaged also started empty, until [1457](1457-a-damaged-optimizer-state-counted-as-never-stored.md).

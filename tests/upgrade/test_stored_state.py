@@ -209,6 +209,24 @@ def test_upgrade_stops_if_an_absent_server_may_have_the_optimizer_state(deployme
 
 
 @pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 1)])
+@pytest.mark.parametrize("offset", [0, -1], ids=["index", "state"])
+def test_upgrade_stops_if_every_copy_of_an_optimizer_state_is_damaged(deployment, offset):
+    deployment.run_device(deployment.released, "kept", 2)
+
+    def damage_saved_optimizer_state():
+        [path] = deployment.pool.servers[0].data_directory.glob("optimizer-*")
+        content = bytearray(path.read_bytes())
+        content[offset] ^= 1
+        path.write_bytes(content)
+
+    deployment.pool.upgrade_servers(signal.SIGTERM, damage_saved_optimizer_state)
+
+    wait_until(lambda: "no optimizer state" in str(deployment.run_operator_command(CURRENT, "status")))
+    deployment.run_operator_command(CURRENT, "confirm-access")
+    deployment.run_device(CURRENT, "kept", 1)
+
+
+@pytest.mark.parametrize(("release", "server_count"), [("0.2.0", 1)])
 def test_ticket_from_before_a_restore_with_the_release_does_not_stop_the_pool(deployment):
     pool = deployment.pool
     previous_version = deployment.run_operator_command(deployment.released, "status")["version"]

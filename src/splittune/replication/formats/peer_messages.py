@@ -114,7 +114,7 @@ class PartDelta(msgspec.Struct, frozen=True, array_like=True):
 
 
 class FetchOptimizerState(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """Asks for the states of some other tiles, by tile index. See `stored_optimizer_state`."""
+    """Asks for some other tiles' states by index; an empty one is damaged. See `stored_optimizer_state`."""
 
     version: int
     known_tile_indexes: list[int]

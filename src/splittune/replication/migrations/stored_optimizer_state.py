@@ -24,6 +24,7 @@ class StoredOptimizerState:
         self._context = context
         self._version: int | None = None  # Of _states, once this member's own disk has been read.
         self._states: dict[int, bytes] = {}  # By tile index.
+        self._damaged_indexes: set[int] = set()  # Of the tiles that have a damaged copy on some disk.
         self._lock = asyncio.Lock()
 
     @property
@@ -31,6 +32,11 @@ class StoredOptimizerState:
         """Whether every tile has a state, or none needs one. Valid after `adopt_states`."""
         replica = self._context.replica
         return not replica.ledger.update_count or len(self._states) == len(replica.trainer.tile_sizes)
+
+    @property
+    def has_lost_state(self) -> bool:
+        """Whether some tile's state was stored, and only damaged copies of it were found."""
+        return bool(self._damaged_indexes - self._states.keys())
 
     async def adopt_states(self, record: PoolRecord, sources: Iterable[MemberInfo]) -> bool:
         """Give the replica, which is at record.version, what sources have. Return whether all answered."""
@@ -41,7 +47,9 @@ class StoredOptimizerState:
                 query = FetchOptimizerState(record.version, sorted(self._states))
                 if (answer := await context.peers.send_request(source, query)) is None:
                     has_all_answers = False
-                if not answer or not (states := msgspec.msgpack.decode(answer, type=dict[int, bytes])):
+                copies = msgspec.msgpack.decode(answer, type=dict[int, bytes]) if answer else {}
+                self._damaged_indexes |= {index for index, state in copies.items() if not state}
+                if not (states := {index: state for index, state in copies.items() if state}):
                     break
                 self._states |= states
                 context.activity.record_progress()
@@ -56,7 +64,7 @@ class StoredOptimizerState:
         # Unless this member has applied that commit, its states may not be those of the commit's members.
         if self._version is not None and self._version in self._context.replica.part_versions.values():
             self._context.replica.invalidate_state()
-        self._version, self._states = None, {}
+        self._version, self._states, self._damaged_indexes = None, {}, set()
 
     async def handle_query(self, query: FetchOptimizerState) -> Buffer | None:
         record = self._context.view.record
@@ -64,15 +72,21 @@ class StoredOptimizerState:
             return None
         await self._read_own_states(record)
         indexes = sorted(self._states.keys() - set(query.known_tile_indexes))[:16]
-        return msgspec.msgpack.encode({index: self._states[index] for index in indexes})
+        copies = dict.fromkeys(self._damaged_indexes, b"") | {index: self._states[index] for index in indexes}
+        return msgspec.msgpack.encode(copies)
 
     async def _read_own_states(self, record: PoolRecord) -> None:
         async with self._lock:
             if self._version is not None:
                 return
+            entries = await self._context.log.list_entries()
             for kind in (EntryKind.ROUND, EntryKind.OPTIMIZER):
-                file = await self._context.log.open_entry(LogEntry(kind, record.commit_epoch, record.version))
+                entry = LogEntry(kind, record.commit_epoch, record.version)
+                file = await self._context.log.open_entry(entry)
+                has_damaged_index = kind is EntryKind.OPTIMIZER and entry in entries and not file.blob_names
                 for index in range(len(self._context.replica.trainer.tile_sizes)):
-                    if state := await file.read_blob(get_optimizer_blob_name(index)):
+                    if state := await file.read_blob(name := get_optimizer_blob_name(index)):
                         self._states[index] = state
+                    elif has_damaged_index or (state is None and name in file.blob_names):
+                        self._damaged_indexes.add(index)
             self._version = record.version

@@ -101,7 +101,7 @@ class StateTransfer:
         """If an earlier release committed record, return once its members have the same optimizer state.
 
         A state that no holder has was never stored, and starts empty as after a restart of that release.
-        If an absent holder may have it, the pool stops until an operator decides.
+        If every copy is damaged, or an absent holder may have one, the pool stops for an operator.
         """
         if not record.has_separate_optimizer_state:
             return
@@ -115,8 +115,8 @@ class StateTransfer:
                     break
                 self.missing_data = f"waiting for the optimizer state of {sorted(absent_ids)}"
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        is_state_unreachable = not (states.is_complete or has_all_answers)
-        if has_all_answers and not states.is_complete:
+        is_state_lost = not states.is_complete and (states.has_lost_state or not has_all_answers)
+        if not (states.is_complete or is_state_lost):
             _logger.warning(
                 "release 0.2.0 stored no optimizer state for some tiles at version=%d, so it starts empty; "
                 "a backup of that version has it",
@@ -125,8 +125,8 @@ class StateTransfer:
         # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
         # The version of its confirmation is equal in a repeated upgrade, and greater after a further restore.
         timeline = get_access_version(context.replica.ledger.control)
-        if not record.pending_rollback and (timeline or is_state_unreachable):
-            evidence = LOST_OPTIMIZER_STATE if is_state_unreachable else ""
+        if not record.pending_rollback and (timeline or is_state_lost):
+            evidence = LOST_OPTIMIZER_STATE if is_state_lost else ""
             await context.view.swap_record(record, record.request_rollback(evidence, timeline))
 
     async def release_optimizer_state(self, record: PoolRecord) -> None:
