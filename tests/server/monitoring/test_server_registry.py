@@ -73,3 +73,44 @@ def test_registration_of_a_server_that_never_stored_its_record_is_deleted(tmp_pa
             assert not registry.entries
 
     asyncio.run(start_servers())
+
+
+def test_refusals_survive_a_kill_after_the_last_poll_of_an_outage(tmp_path, monkeypatch):
+    monkeypatch.setattr(server_registry, "_POLL_SECONDS", 0.001)
+    killed, peer = infos = [
+        MemberInfo(member_id=name, incarnation="", peer_address="", url="", zone="") for name in "ab"
+    ]
+    status = SimpleNamespace(pool_id="pool", epoch=1, members=infos)
+    member = SimpleNamespace(
+        get_status=lambda: status, history_repair=SimpleNamespace(gaps=[]), is_serving=False
+    )
+    refusals = {"a": SiteRefusals(), "b": SiteRefusals()}
+
+    async def restart_server():
+        async with SqliteMetadataStore(tmp_path / "metadata") as store:
+
+            def build_publisher(info):
+                registry, own_refusals = ServerRegistry(store), refusals[info.member_id]
+
+                async def poll_peers():
+                    reports = {name: value.build_report() for name, value in refusals.items()}
+                    own_refusals.observe_reports(reports, registry.get_refusal_counts())
+                    has_polled.set()
+
+                return RecordPublisher(registry, member, info, own_refusals, poll_peers)
+
+            has_polled, peer_publisher = asyncio.Event(), build_publisher(peer)
+            await build_publisher(killed).store_entry()
+            await peer_publisher.store_entry()
+            refusals["a"].counts["dock"] = 10
+            has_polled.clear()
+            polls = asyncio.create_task(peer_publisher._poll_peers_during_outages())
+            await has_polled.wait()
+            polls.cancel()  # The store is back, so the peer serves again, and never sees the other absent.
+
+            refusals["a"] = SiteRefusals()
+            await build_publisher(killed).store_entry()
+
+    asyncio.run(restart_server())
+
+    assert refusals["a"].counts == {"dock": 10}

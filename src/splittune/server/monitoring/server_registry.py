@@ -228,6 +228,7 @@ class RecordPublisher:
             await asyncio.sleep(_POLL_SECONDS)
             if not self._member.is_serving:
                 await self._poll_peers()
+                self._refusals.keep_reported_counts(self._registry.get_refusal_counts())
                 await asyncio.sleep(_MIN_WRITE_INTERVAL_SECONDS - _POLL_SECONDS)
 
 

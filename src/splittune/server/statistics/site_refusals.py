@@ -22,7 +22,7 @@ class SiteRefusals:
     def __init__(self) -> None:
         self.counts = Counter[str]()  # This server's.
         self.includes_earlier_runs = False  # Those are in the metadata store.
-        # By member id: the last counts of servers that no longer report them, until the store has those.
+        # By member id: the last counts of servers that may not store them, until the store has those.
         self.unstored_counts: dict[str, Counter[str]] = {}
         self._reported_counts: dict[str, SiteCounts] = {}  # Of the last `observe_reports`.
 
@@ -41,10 +41,17 @@ class SiteRefusals:
         """reports and stored are by member id."""
         current = {key: report.counts for key, report in reports.items() if report.includes_earlier_runs}
         for source in (self._reported_counts, *(report.unstored_counts for report in reports.values())):
-            for key in source.keys() - current.keys():
-                if (counts := Counter(source[key])) - Counter(stored.get(key)):
-                    self.unstored_counts[key] = counts | self.unstored_counts.get(key, Counter())
+            self._keep_counts({key: source[key] for key in source.keys() - current.keys()}, stored)
         self._reported_counts = current
+
+    def keep_reported_counts(self, stored: Mapping[str, SiteCounts]) -> None:
+        """Call it during an outage: a server may crash and restart before the next `observe_reports`."""
+        self._keep_counts(self._reported_counts, stored)
+
+    def _keep_counts(self, source: Mapping[str, SiteCounts], stored: Mapping[str, SiteCounts]) -> None:
+        for key, site_counts in source.items():
+            if (counts := Counter(site_counts)) - Counter(stored.get(key)):
+                self.unstored_counts[key] = counts | self.unstored_counts.get(key, Counter())
 
 
 def sum_refusals(
