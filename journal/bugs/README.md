@@ -152,6 +152,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1252 A retried pin reported success without checking its copies](1252-retried-pin-without-copies.md)
 - [1253 A stop of all servers with a short skew counts as a zone's stop (open)](1253-a-skewed-stop-counts-as-a-zone-stop.md)
 - [1311 `check-removal` passed while steps were missing](1311-removal-while-steps-are-missing.md)
+- [1457 A damaged optimizer state of 0.2.0 counted as never stored](1457-a-damaged-optimizer-state-counted-as-never-stored.md)
 
 ## Membership and monitoring
 
@@ -199,6 +200,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1247 A server hangs if a thread starts exactly at its memory limit (open)](1247-thread-start-hangs-at-a-memory-limit.md)
 - [1405 A restarted server showed old site totals, and stopped servers as unreachable](1405-a-restarted-server-showed-old-site-totals.md)
 - [1406 A site's refusals fell after a kill while etcd was down](1406-refusals-fell-after-a-kill-without-etcd.md)
+- [1458 A kill at the end of an outage of etcd lost the outage's refusals](1458-refusals-were-lost-at-the-end-of-an-outage.md)
 
 ## Numerics, rehearsal and models
 
@@ -373,3 +375,4 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1394 Deep mode passed checkpoints that it had not recomputed](1394-deep-mode-passed-unchecked-checkpoints.md)
 - [1346 A text that recurred after a trim was skipped](1346-a-recurring-text-was-skipped.md)
 - [1347 Added notes vanished at a restart](1347-added-notes-vanished-at-a-restart.md)
+- [1456 Rows with omitted fields were refused, and three exports were misread](1456-rows-with-omitted-fields-were-refused.md)

@@ -14,6 +14,7 @@ from splittune.model.preparation.source_model import update_json_file
 from tests.cli.test_damaged_job import replace_last_addition
 from tests.device.test_recovery import flip_middle_bit
 from tests.model.preparation.test_export import CHAT_TEMPLATE, export_base_model
+from tests.support.jobs import copy_tiny_job
 from tests.support.models import VOCABULARY_SIZE, build_model, save_model, save_model_with_bos
 
 
@@ -143,3 +144,16 @@ def test_without_the_model_the_files_must_agree(original, job, capsys, name, tex
     shutil.copy(original / "job/huggingface" / name, job.huggingface_directory)
     assert upgrade_job(job) == 0
     assert has_checksums(job)
+
+
+@pytest.mark.parametrize(
+    ("text", "damaged_text"),
+    [('"rope_theta": 1', '"rope_theta": 3'), ('"layer_norm_eps": 1e-05', '"layer_norm_eps": 1e-01')],
+)
+def test_without_the_model_the_numeric_options_must_agree(tmp_path, capsys, text, damaged_text):
+    job = copy_tiny_job(tmp_path / "job")
+    (job.path / "checksums.json").unlink()
+    replace_text(job.huggingface_directory / "config.json", text, damaged_text)
+
+    assert upgrade_job(job) == 1
+    assert "config.json is damaged" in capsys.readouterr().err

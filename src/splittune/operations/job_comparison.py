@@ -1,6 +1,5 @@
 """Compares what no checksum covers with a server's copy: job.toml, and a job from before release 0.3.1."""
 
-from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.durability import hash_file
@@ -18,10 +17,8 @@ def compare_job_settings(client: OperatorClient, job: JobDirectory) -> None:
         compare_shared_values(build_shared_values(settings), client.get_fixed_settings())
 
 
-def compare_job_files(
-    client: OperatorClient, job: JobDirectory, paths: Sequence[Path], source_path: Path
-) -> None:
-    """Raise InvalidInputError if a file at or under paths differs or is missing.
+def compare_job_files(client: OperatorClient, job: JobDirectory, source_path: Path) -> None:
+    """Raise InvalidInputError if a file of job differs or is missing.
 
     The error names the file under source_path, which is job's path or that of its original.
     """
@@ -29,8 +26,6 @@ def compare_job_files(
         return
     for name, sha256 in client.get_job_checksums().items():
         path = job.path / name
-        if not any(map(path.is_relative_to, paths)):
-            continue
         if not path.exists():
             raise InvalidInputError(f"{source_path / name} is missing, but a server has it; {REMEDY}")
         if hash_file(path) != sha256:

@@ -160,7 +160,7 @@ def _verify_job_copy(
     except (SplittuneError, OSError):
         _verify_job(source, credential)  # Its error names the file that the operator must replace.
         raise
-    compare_job_files(client, copy, [copy.path], source.path)
+    compare_job_files(client, copy, source.path)
 
 
 def _verify_job(job: JobDirectory, credential: Credential) -> None:
