@@ -18,7 +18,6 @@ from splittune.device.ack_log import AckRecord
 from splittune.device.note_source import NoteSource
 from splittune.device.replay.front import Front
 from splittune.device.state import FrontState
-from splittune.protocol.messages import Encoding
 
 _APPEND_COUNT = 5
 _LONG_LINE_BYTES = 43_000_000
@@ -72,7 +71,7 @@ def measure_device(bundle_directory: Path, path: Path, step_count: int) -> None:
         step = state.packer.pack_step(0)
         assert step is not None
         result["start_seconds"] = round(time.perf_counter() - start_time, 2)
-        runtime.compute_payload(state.front, step, 0, Encoding.FLOAT16)
+        runtime.compute_payload(state.front, step, 0)
         append_seconds = []
         for index in range(_APPEND_COUNT):
             with path.open("a") as file:

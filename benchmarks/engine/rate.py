@@ -30,7 +30,7 @@ from splittune.engine.interface import RoundProgress
 from splittune.evaluation.roofline import count_flops_per_token, measure_gemm_rate
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import StepPayload
 
 _EVENT_LOOP_PERIOD_SECONDS = 0.001
 
@@ -39,8 +39,7 @@ def compute_payloads(job: JobDirectory, step_count: int) -> list[StepPayload]:
     runtime = FrontRuntime(job.bundle_directory, thread_count=len(os.sched_getaffinity(0)))
     front, texts = Front(runtime.manifest, runtime.base_weights_path), PickNoteGenerator().sample_notes(100)
     steps = sample_steps(runtime.tokenizer, runtime.manifest.device, texts, step_count, seed=0)
-    encoding = Encoding.FLOAT16
-    return [runtime.compute_payload(front, step, seed, encoding) for seed, step in enumerate(steps)]
+    return [runtime.compute_payload(front, step, seed) for seed, step in enumerate(steps)]
 
 
 def hold_gil(fraction: float, is_finished: threading.Event) -> None:

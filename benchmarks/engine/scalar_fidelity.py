@@ -28,6 +28,7 @@ from splittune.engine.interface import RoundProgress
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import convert_to_tensors, load_base_weights
 from splittune.model.transformer import TorchOperations, Weights, build_positions, run_model
+from splittune.protocol.activations import DEFAULT_ENCODING
 from splittune.protocol.messages import Encoding
 
 _ROUND_STEP_COUNT = 8
@@ -42,7 +43,7 @@ class StepSample:
         texts: Sequence[str],
         step_count: int,
         thread_count: int = 1,
-        encoding: Encoding = Encoding.FLOAT16,
+        encoding: Encoding = DEFAULT_ENCODING,
     ) -> None:
         runtime = FrontRuntime(job.bundle_directory, thread_count=thread_count)
         front = Front(runtime.manifest, runtime.base_weights_path)

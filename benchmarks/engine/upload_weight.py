@@ -26,20 +26,25 @@ from splittune.engine.interface import NonFiniteStepsError, RoundProgress
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TensorEncoding
 from splittune.model.job_weights import load_base_weights
+from splittune.protocol.activations import decode_passes, encode_passes
 from splittune.protocol.messages import StepPayload
 
 _ROUND_STEP_COUNT = 8
 
 
-def generate_uploads(step: StepPayload, max_activation: float) -> Iterator[tuple[str, StepPayload]]:
-    honest = np.frombuffer(step.plus, "<f2").reshape(step.token_count, -1).astype(np.float32)
+def generate_uploads(
+    step: StepPayload, hidden_size: int, max_activation: float
+) -> Iterator[tuple[str, StepPayload]]:
+    honest = decode_passes(step, hidden_size)[0]
     noise = np.random.default_rng(0).normal(size=honest.shape)
     activations = {f"scale_{scale:g}": honest * scale for scale in (0, 1e-6, 1e-4, 1e-2, 30)}
     activations |= {f"noise_{scale:g}": noise * scale for scale in (1e-2, 1, 100)}
     activations |= {"constant": np.ones_like(honest), "repeated_row": honest[[-1] * len(honest)]}
     for name, values in activations.items():
-        data = values.clip(-max_activation, max_activation).astype("<f2").tobytes()
-        upload = msgspec.structs.replace(step, plus=data, minus=data)
+        plus, minus = encode_passes(
+            np.stack([values, values]).clip(-max_activation, max_activation), step.encoding
+        )
+        upload = msgspec.structs.replace(step, plus=plus, minus=minus)
         yield name, upload
         if name in ("scale_0", "noise_1", "repeated_row"):
             yield f"{name}_one_label", msgspec.structs.replace(upload, labels=step.labels[:4] * len(honest))
@@ -96,7 +101,9 @@ def main() -> None:
                 result["loss"] = train_engine(engine, StepSample(job, texts[1::2], step_count).payloads)
             for step in steps:
                 honest_norms = compute_tile_norms(engine, step)
-                for name, upload in generate_uploads(step, job_settings.max_activation):
+                for name, upload in generate_uploads(
+                    step, job_settings.architecture.hidden_size, job_settings.max_activation
+                ):
                     norms = compute_tile_norms(engine, upload)
                     for key, ratio in (
                         (name, np.linalg.norm(norms) / np.linalg.norm(honest_norms)),

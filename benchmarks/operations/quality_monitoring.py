@@ -24,6 +24,7 @@ from splittune.device import Device, DeviceOptions, FrontRuntime
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.notes.reader import read_notes
+from splittune.protocol.messages import Encoding
 from splittune.protocol.status import PoolStatus
 from splittune.replication.state.outliers import WARNING_SCORE_THRESHOLD
 
@@ -50,8 +51,10 @@ class FaultyRuntime(FrontRuntime):
         payload = super().compute_payload(front, step, seed, *arguments, **options)
         if self._fault == "scalars":
             other_step = dataclasses.replace(step, input_ids=rng.permutation(step.input_ids))
-            minus = super().compute_payload(front, other_step, seed).plus  # In float16, the default.
-            payload = msgspec.structs.replace(super().compute_payload(front, step, seed), minus=minus)
+            minus = super().compute_payload(front, other_step, seed, Encoding.FLOAT16).plus
+            payload = msgspec.structs.replace(
+                super().compute_payload(front, step, seed, Encoding.FLOAT16), minus=minus
+            )
         return payload
 
 

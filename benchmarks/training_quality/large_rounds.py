@@ -24,8 +24,8 @@ from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import group_segments, load_tokenizer
 from splittune.model.weight_arrays import WeightArrays, load_base_arrays, load_front_arrays
-from splittune.protocol.activations import encode_passes, get_row_size
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes, get_row_sizes
+from splittune.protocol.messages import StepPayload
 
 _FRONT_BATCH_TOKEN_COUNT = 2048
 _MEMBER_COUNT = 24
@@ -66,23 +66,24 @@ class RoundSource:
             StepPayload(
                 note_lengths=np.array([len(note) - 1 for note, _ in step], "<u2").tobytes(),
                 labels=np.concatenate([note[1:] for note, _ in step]).astype("<i4").tobytes(),
-                plus=b"".join(rows[0].tobytes() for _, rows in step),
-                minus=b"".join(rows[1].tobytes() for _, rows in step),
-                encoding=Encoding.FLOAT16,
+                plus=b"".join(rows["plus"].tobytes() for _, rows in step),
+                minus=b"".join(rows["minus"].tobytes() for _, rows in step),
+                encoding=DEFAULT_ENCODING,
             )
             for step in steps
         ]
 
     def _run_front(self, notes: Sequence[TokenIds]) -> list[np.ndarray]:
-        """Return each note's encoded rows, [2, token_count]."""
+        """Return each note's encoded rows, with the fields `plus` and `minus`."""
         architecture, inputs = self._settings.architecture, [note[:-1] for note in notes]
         operations = PrefixOperations(architecture, self._weights, inputs, torch.bfloat16)
         hidden = operations.embed_tokens(operations.token_ids)
         hidden = run_blocks(operations, hidden, range(self._settings.cut_layer))
-        passes = encode_passes(hidden.expand(2, -1, -1).numpy(), Encoding.FLOAT16)
-        rows = np.frombuffer(b"".join(passes), f"V{get_row_size(Encoding.FLOAT16, architecture.hidden_size)}")
-        rows = rows.reshape(2, -1)[:, operations.row_indexes.numpy()]
-        return np.split(rows, np.cumsum([len(note) for note in inputs])[:-1], axis=1)
+        passes = encode_passes(hidden.expand(2, -1, -1).numpy(), DEFAULT_ENCODING)
+        row_sizes = get_row_sizes(DEFAULT_ENCODING, architecture.hidden_size)
+        fields = [np.frombuffer(field, f"V{size}") for field, size in zip(passes, row_sizes, strict=True)]
+        rows = np.rec.fromarrays(fields, names="plus,minus").view(np.ndarray)[operations.row_indexes.numpy()]
+        return np.split(rows, np.cumsum([len(note) for note in inputs])[:-1])
 
 
 class LargeRoundTraining:

@@ -170,7 +170,7 @@ def test_pool_sends_grants_with_acks_and_restores_pass_counts(pool, arguments, t
     events = list(read_events(event_path))
     acks = [event for event in events if isinstance(event, AckEvent)]
     grants = [event for event in events if isinstance(event, GrantEvent)]
-    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.FLOAT16}
+    assert {read_payload(event_path.parent, ack.payload_hash).encoding for ack in acks} == {Encoding.INT14_10}
     assert {grant.sent_time for grant in grants} & {ack.sent_time for ack in acks}
 
 

@@ -19,7 +19,7 @@ def test_summary_reports_device_memory_compute_and_upload(command, capsys):
     assert main([*command, "--device-memory=2GB"]) == 0
 
     output = capsys.readouterr().out
-    for expected in ("2 of 4 blocks", "Device memory", "GFLOP per step of 32 tokens", "8 kB per step"):
+    for expected in ("2 of 4 blocks", "Device memory", "GFLOP per step of 32 tokens", "7 kB per step"):
         assert expected in output
 
 
@@ -39,7 +39,7 @@ def test_flags_take_precedence_over_the_settings_file(command, tmp_path, capsys)
 
     summary, settings = json.loads(capsys.readouterr().out), JobDirectory(tmp_path / "job").load_settings()
     assert (summary["vocabulary_size"], summary["token_budget"]) == (300, 900)
-    assert summary["device"]["mean_upload_bytes"] == 10 * (2 * 2 * 64 + 4)
+    assert summary["device"]["mean_upload_bytes"] == 10 * (4 * (29 + 21) + 4)
     assert (settings.device.epsilon, settings.pool.precision) == (0.002, "float32")
 
 

@@ -66,13 +66,20 @@ def test_grant_on_the_ack_moves_the_next_upload(pool, open_device):
     assert [url for url, name in pool.requests if name == "submit"] == [pool.urls[0]] * 2 + [other_url]
 
 
-@pytest.mark.parametrize("encodings", [("int4", "float16"), ("float16", "int8")])
-def test_device_skips_the_encodings_that_it_does_not_support(pool, open_device, encodings):
+@pytest.mark.parametrize(
+    ("encodings", "expected"),
+    [
+        (("int4", "float16"), Encoding.FLOAT16),
+        (("float16", "int8"), Encoding.FLOAT16),
+        (("float16", "int14_10"), Encoding.INT14_10),
+    ],
+)
+def test_device_uses_the_best_granted_encoding_that_it_supports(pool, open_device, encodings, expected):
     pool.grant_fields["encodings"] = encodings
     with open_device() as device:
         device.run_step()
 
-    assert pool.payloads[0].encoding is Encoding.FLOAT16
+    assert pool.payloads[0].encoding is expected
 
 
 def test_substitute_state_continues_the_chain_without_a_front(pool, open_device, tmp_path):

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from splittune.engine.batches import concatenate_steps, partition_notes
-from splittune.protocol.activations import encode_passes
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.activations import SUPPORTED_ENCODINGS, encode_passes
+from splittune.protocol.messages import StepPayload
 from tests.support.engines import ARCHITECTURES
 
 
@@ -28,7 +28,8 @@ def test_partition_covers_all_notes_in_nonempty_parts_and_bounds_chunks(seed):
     assert set(note_starts[:-1]) <= set(segment_starts)
 
 
-def test_notes_of_a_segment_share_equal_start_tokens():
+@pytest.mark.parametrize("encoding", SUPPORTED_ENCODINGS)
+def test_notes_of_a_segment_share_equal_start_tokens(encoding):
     architecture, note_lengths = (
         ARCHITECTURES["neox"],
         [3, 2, 2, 2, 1, 60, 4, 2],
@@ -38,12 +39,13 @@ def test_notes_of_a_segment_share_equal_start_tokens():
     passes[:, starts] = passes[:, :1]
     passes[0, starts[2], -1] += 1
     passes[1, starts[3], -1] += 1
-    plus, minus = encode_passes(passes, Encoding.FLOAT16)
+    plus, minus = encode_passes(passes, encoding)
     step = StepPayload(
         note_lengths=np.array(note_lengths, "<u2").tobytes(),
         labels=bytes(4 * sum(note_lengths)),
         plus=plus,
         minus=minus,
+        encoding=encoding,
     )
 
     tokens = concatenate_steps([step, step], architecture, clip_count=1)

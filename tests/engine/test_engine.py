@@ -14,7 +14,7 @@ from splittune.engine.interface import NonFiniteStepsError
 from splittune.engine.kernels.program import tracing
 from splittune.engine.scheduler import RoundControl
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
-from splittune.protocol.activations import encode_passes
+from splittune.protocol.activations import SUPPORTED_ENCODINGS, decode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 from tests.support.engines import (
     ARCHITECTURES,
@@ -22,9 +22,11 @@ from tests.support.engines import (
     build_settings,
     compute_reference,
     compute_round,
+    corrupt_payload,
     generate_payloads,
     generate_weights,
     open_engine,
+    replace_passes,
 )
 
 PRECISIONS = ["float32", "auto"]
@@ -37,7 +39,7 @@ PRECISIONS = ["float32", "auto"]
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
     payloads += generate_payloads(ARCHITECTURES[family], 2, seed=1, max_note_length=150)
-    payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2)
+    payloads += generate_payloads(ARCHITECTURES[family], 5, seed=2, encoding=Encoding.FLOAT16)
     with open_engine(family, precision=precision) as engine:
         scores, gradients = compute_round(engine, payloads)
     expected_scores, expected_gradients = compute_reference(engine.settings, engine.weights, payloads)
@@ -54,18 +56,17 @@ def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
 
 
 @pytest.mark.parametrize("precision", PRECISIONS)
-def test_plus_and_minus_take_the_same_numerical_path(precision):
-    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+@pytest.mark.parametrize("encoding", SUPPORTED_ENCODINGS)
+def test_plus_and_minus_take_the_same_numerical_path(precision, encoding):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20, encoding=encoding, perturbation=0)
     with open_engine(precision=precision) as engine:
-        scores, _ = compute_round(
-            engine, [msgspec.structs.replace(step, minus=step.plus) for step in payloads]
-        )
+        scores, _ = compute_round(engine, payloads)
     assert [score.scalar for score in scores] == [0] * len(payloads)
 
 
 def compute_swap_errors(precision, step_count):
     """Return the sum of each step's scalar and its scalar with the passes swapped."""
-    payloads = generate_payloads(ARCHITECTURES["neox"], step_count)
+    payloads = generate_payloads(ARCHITECTURES["neox"], step_count, encoding=Encoding.FLOAT16)
     swapped = [msgspec.structs.replace(step, plus=step.minus, minus=step.plus) for step in payloads]
     with open_engine(precision=precision) as engine:
         scores = compute_round(engine, payloads + swapped)[0]
@@ -138,9 +139,9 @@ def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnit
         center, direction = rng.normal(size=(2, payload.token_count, settings.architecture.hidden_size))
         center[:, 0] = direction[:, 0] = 0
         center[0, 0] = magnitude
-        plus, minus = encode_passes(np.stack([center + 0.01 * direction, center]), Encoding.FLOAT16)
+        step = replace_passes(payload, np.stack([center + 0.01 * direction, center]))
         note_lengths = np.array([payload.token_count], "<u2").tobytes()
-        payloads.append(msgspec.structs.replace(payload, note_lengths=note_lengths, plus=plus, minus=minus))
+        payloads.append(msgspec.structs.replace(step, note_lengths=note_lengths))
 
     with closing(Engine(settings, weights)) as engine:
         scalars = [score.scalar for score in compute_round(engine, payloads)[0]]
@@ -149,15 +150,15 @@ def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnit
     assert np.corrcoef(scalars, expected)[0, 1] > 0.98
 
 
-@pytest.mark.parametrize("field", ["plus", "minus"])
+@pytest.mark.parametrize("pass_index", [0, 1])
+@pytest.mark.parametrize("encoding", SUPPORTED_ENCODINGS)
 @pytest.mark.parametrize("value", [math.nan, math.inf])
 @pytest.mark.parametrize("precision", PRECISIONS)
-def test_non_finite_steps_are_identified_and_leave_no_trace(field, value, precision):
-    payloads = generate_payloads(ARCHITECTURES["neox"], 20)
+def test_non_finite_steps_are_identified_and_leave_no_trace(pass_index, encoding, value, precision):
+    payloads = generate_payloads(ARCHITECTURES["neox"], 20, encoding=encoding)
     corrupted = list(payloads)
     for index in (3, 4, 17):
-        data = getattr(payloads[index], field)[:-2] + np.float16(value).tobytes()
-        corrupted[index] = msgspec.structs.replace(payloads[index], **{field: data})
+        corrupted[index] = corrupt_payload(payloads[index], value, pass_index)
     emitted = []
     training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
     with open_engine(precision=precision, training=training) as engine:
@@ -246,13 +247,9 @@ def test_score_does_not_depend_on_the_other_steps_of_its_round(family, precision
     architecture = ARCHITECTURES[family]
     payloads = generate_payloads(architecture, 8)
     payloads += generate_payloads(architecture, 2, seed=1, max_note_length=150)
-    payloads += generate_payloads(architecture, 6, seed=2, max_note_length=2)
+    payloads += generate_payloads(architecture, 6, seed=2, max_note_length=2, encoding=Encoding.FLOAT16)
     for step, factor in zip(payloads[:3], (0, 1e-6, 1e4), strict=True):
-        plus, minus = (
-            (np.frombuffer(data, "<f2") * np.float32(factor)).astype("<f2").tobytes()
-            for data in (step.plus, step.minus)
-        )
-        payloads.append(msgspec.structs.replace(step, plus=plus, minus=minus))
+        payloads.append(replace_passes(step, factor * decode_passes(step, architecture.hidden_size)))
     rng = np.random.default_rng(0)
 
     with open_engine(family, precision=precision) as engine:

@@ -20,7 +20,14 @@ from splittune.engine.kernels.program.task_graph import GRADIENTS, STAGES
 from splittune.engine.optimizer import TileKind
 from splittune.engine.schedule import compute_decay_fraction
 from splittune.engine.trainer import EngineTrainer
-from tests.support.engines import ARCHITECTURES, PROGRESS, build_settings, generate_payloads, generate_weights
+from tests.support.engines import (
+    ARCHITECTURES,
+    PROGRESS,
+    build_settings,
+    corrupt_payload,
+    generate_payloads,
+    generate_weights,
+)
 
 ARCHITECTURE = ARCHITECTURES["neox"]
 PAYLOADS = generate_payloads(ARCHITECTURE, 24)
@@ -201,8 +208,7 @@ def test_gradients_leave_in_the_order_of_the_forward_pass():
 
 def test_non_finite_step_is_found_while_the_next_round_waits(trainer, rounds):
     payloads = list(PAYLOADS)
-    infinities = np.full(len(payloads[5].plus) // 2, np.inf, "<f2").tobytes()
-    payloads[5] = msgspec.structs.replace(payloads[5], plus=infinities)
+    payloads[5] = corrupt_payload(payloads[5], np.inf)
 
     async def run_rounds():
         for index, update in list(enumerate(rounds[0].updates))[1:]:

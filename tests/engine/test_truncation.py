@@ -5,15 +5,19 @@ import random
 import time
 from contextlib import closing
 
-import msgspec
-import numpy as np
 import pytest
 
 from splittune.engine.engine import Engine
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError
 from splittune.engine.kernels.program import tracing
 from splittune.engine.trainer import EngineTrainer
-from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
+from tests.support.engines import (
+    ARCHITECTURES,
+    build_settings,
+    corrupt_payload,
+    generate_payloads,
+    generate_weights,
+)
 
 ARCHITECTURE = ARCHITECTURES["neox"]
 PAYLOADS = generate_payloads(ARCHITECTURE, 300, max_note_length=60)
@@ -46,10 +50,6 @@ def compute_round(trainer, payloads, truncation_seconds):
     scores = asyncio.run(compute_steps())
     assert len(scores) == len(payloads) - report.dropped_step_count
     return scores, gradients
-
-
-def corrupt_payload(payload):
-    return msgspec.structs.replace(payload, plus=np.full(len(payload.plus) // 2, np.nan, "<f2").tobytes())
 
 
 @pytest.mark.parametrize("precision", ["float32", "auto"])

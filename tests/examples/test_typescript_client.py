@@ -61,7 +61,7 @@ def run_client(*arguments: object) -> dict:
 
 def test_golden_vectors():
     output = run_program("node", "--test", "--test-reporter=tap", MAIN_PATH.with_name("golden.test.js"))
-    assert "# pass 4" in output
+    assert "# pass 5" in output
 
 
 def test_front_matches_python_replay_after_refusals_crashes_and_lost_log(tmp_path):

@@ -44,6 +44,8 @@ def is_generated(steps: np.ndarray) -> np.ndarray:
 
 def hash_payload(payload: dict) -> bytes:
     parts = [payload[name] for name in ("note_lengths", "labels", "plus", "minus")]
+    encoding, note_keys = payload.get("encoding", "float16"), payload.get("note_keys")
+    parts += [encoding.encode(), note_keys] if note_keys else [encoding.encode()] * (encoding != "float16")
     digest = hashlib.sha256(b"".join(struct.pack("<I", len(part)) + part for part in parts)).digest()
     marker = payload.get("pass_marker") or b""
     return digest[: 16 - len(marker)] + marker
@@ -53,9 +55,20 @@ def digest_tensors(tensors: dict[str, np.ndarray]) -> str:
     return hashlib.sha256(b"".join(tensors[name].tobytes() for name in sorted(tensors))).hexdigest()
 
 
+def decode_blocks(field: bytes, bit_count: int) -> np.ndarray:
+    blocks = np.frombuffer(field, np.uint8).reshape(-1, 1 + 2 * bit_count)
+    bits = np.unpackbits(blocks[:, 1:], axis=1, bitorder="little").reshape(-1, 16, bit_count)
+    codes = bits @ 2.0 ** np.arange(bit_count) - bits[:, :, -1] * 2.0**bit_count
+    indexes = blocks[:, :1].astype(int)
+    return (codes * (8 + indexes % 8) * 2.0 ** (indexes // 8 - 27)).astype("<f4")
+
+
 def decode_passes(payload: dict) -> list[np.ndarray]:
-    """Return the float32 inputs of the plus pass and of the minus pass."""
+    """Return the float32 inputs of the plus pass and of the minus pass. Blocks keep their padding."""
     token_count = len(payload["labels"]) // 4
+    if payload.get("encoding") == "int14_10":
+        plus = decode_blocks(payload["plus"], 14).reshape(token_count, -1)
+        return [plus, plus + decode_blocks(payload["minus"], 10).reshape(token_count, -1)]
     return [
         np.frombuffer(payload[name], "<f2").astype("<f4").reshape(token_count, -1)
         for name in ("plus", "minus")

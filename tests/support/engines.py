@@ -25,7 +25,7 @@ from splittune.job.training_settings import TensorEncoding
 from splittune.model.definition import run_back
 from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import TorchOperations, Weights, build_positions
-from splittune.protocol.activations import decode_passes, encode_passes
+from splittune.protocol.activations import DEFAULT_ENCODING, decode_passes, encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 
 PROGRESS = RoundProgress(round_token_count=100, trained_token_count=5000, token_budget=10_000, update_count=3)
@@ -109,7 +109,7 @@ def generate_payloads(
     step_count: int,
     seed: int = 0,
     max_note_length: int = 24,
-    encoding: Encoding = Encoding.FLOAT16,
+    encoding: Encoding = DEFAULT_ENCODING,
     perturbation: float = 0.05,
 ) -> list[StepPayload]:
     rng, start_rng, payloads = np.random.default_rng(seed), np.random.default_rng([seed, 1]), []
@@ -132,6 +132,18 @@ def generate_payloads(
             )
         )
     return payloads
+
+
+def replace_passes(payload: StepPayload, passes: np.ndarray) -> StepPayload:
+    plus, minus = encode_passes(passes, payload.encoding)
+    return msgspec.structs.replace(payload, plus=plus, minus=minus)
+
+
+def corrupt_payload(payload: StepPayload, value: float = np.nan, pass_index: int = 0) -> StepPayload:
+    """Replace the last value of one pass in a payload of the neox architecture."""
+    passes = decode_passes(payload, ARCHITECTURES["neox"].hidden_size)
+    passes[pass_index, -1, -1] = value
+    return replace_passes(payload, passes)
 
 
 def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list[StepScore], Weights]:

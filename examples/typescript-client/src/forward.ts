@@ -79,6 +79,7 @@ export async function computePayload(
   front: Front,
   batch: Batch,
   seed: number,
+  encodings: string[],
 ): Promise<Payload> {
   const inputs = batch.flatMap((note) => note.inputs);
   const positions = batch.flatMap((note) => note.inputs.map((_, position) => BigInt(position)));
@@ -97,6 +98,6 @@ export async function computePayload(
   return {
     note_lengths: new Uint8Array(Uint16Array.from(batch, (note) => note.inputs.length).buffer),
     labels: new Uint8Array(Int32Array.from(batch.flatMap((note) => note.labels)).buffer),
-    ...encodePasses(activations),
+    ...encodePasses(activations, bundle.manifest.hidden_size, encodings),
   };
 }

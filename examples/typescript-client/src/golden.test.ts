@@ -48,9 +48,18 @@ test("the payload hash matches", () => {
 });
 
 test("the encoded passes match", () => {
-  const { plus, minus } = encodePasses(Float32Array.from(vectors.activations.flat(2)));
+  const { plus, minus } = encodePasses(Float32Array.from(vectors.activations.flat(2)), 1, ["float16"]);
   assert.equal(Buffer.from(plus).toString("hex"), vectors.payload.plus);
   assert.equal(Buffer.from(minus).toString("hex"), vectors.payload.minus);
+});
+
+test("the int14_10 passes and their payload hash match", () => {
+  const { activations, note_lengths, labels, ...expected } = vectors.int14_10;
+  const passes = encodePasses(Float32Array.from(activations.flat(2)), activations[0][0].length, ["int14_10"]);
+  const payload = { note_lengths: Buffer.from(note_lengths, "hex"), labels: Buffer.from(labels, "hex"), ...passes };
+  assert.equal(Buffer.from(passes.plus).toString("hex"), expected.plus);
+  assert.equal(Buffer.from(passes.minus).toString("hex"), expected.minus);
+  assert.equal(computePayloadHash(payload).toString("hex"), expected.payload_hash);
 });
 
 test("the note keys match", () => {

@@ -28,6 +28,7 @@ interface Grant {
   ticket: Uint8Array;
   upload_url?: string | null;
   ack_timeout_seconds?: number;
+  encodings?: string[];
   note_secret?: Uint8Array;
 }
 

@@ -25,7 +25,7 @@ export interface Ack {
   scalar: number;
 }
 
-export type Payload = Record<"note_lengths" | "labels" | "plus" | "minus", Uint8Array> & { note_keys?: Uint8Array };
+export type Payload = Record<"note_lengths" | "labels" | "plus" | "minus", Uint8Array> & { encoding?: string; note_keys?: Uint8Array };
 
 export function extendChainHash(chainHash: Buffer, ack: Ack): Buffer {
   return computeSha256([chainHash, encodeAck(ack)]).subarray(0, 16);
@@ -120,8 +120,10 @@ export function encodeAck(ack: Ack): Buffer {
   return bytes;
 }
 
-export function computePayloadHash({ note_lengths, labels, plus, minus, note_keys }: Payload): Buffer {
-  const fields = [note_lengths, labels, plus, minus, ...(note_keys?.length ? [Buffer.from("float16"), note_keys] : [])];
+export function computePayloadHash({ note_lengths, labels, plus, minus, encoding = "float16", note_keys }: Payload): Buffer {
+  const fields = [note_lengths, labels, plus, minus];
+  if (note_keys?.length) fields.push(Buffer.from(encoding), note_keys);
+  else if (encoding !== "float16") fields.push(Buffer.from(encoding));
   const parts = fields.flatMap((bytes) => [Uint32Array.of(bytes.length), bytes]);
   return computeSha256(parts).subarray(0, 16);
 }

@@ -59,7 +59,7 @@ export async function trainFront(pool: Pool, dataDirectory: string, texts: strin
       lastTicket = response.ticket;
       writeFileSync(ticketPath, lastTicket);
       const [batch] = batches;
-      const payload = await computePayload(session, bundle, front, batch, response.seed);
+      const payload = await computePayload(session, bundle, front, batch, response.seed, response.encodings ?? []);
       const noteKeys = BigUint64Array.from(batch, (note) => note.noteKey);
       if (response.note_secret) payload.note_keys = applyMask(new Uint8Array(noteKeys.buffer), response.note_secret, response.seed);
       submittedHash = computePayloadHash(payload);

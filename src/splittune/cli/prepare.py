@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.messages import Encoding
 
 if TYPE_CHECKING:
     from splittune.job.settings import JobDirectory
@@ -160,7 +159,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     token_budget = settings.training.token_budget or None
     budget_text = f"{token_budget:,} tokens" if token_budget else "none; the job trains while steps arrive"
     architecture = settings.architecture
-    cost = estimate_device_cost(architecture, settings.cut_layer, settings.device, Encoding.FLOAT16)
+    cost = estimate_device_cost(architecture, settings.cut_layer, settings.device)
     server_cost = estimate_server_cost(settings)
     back_parameter_count = count_parameters(architecture.get_back_shapes(settings.cut_layer))
     bundle_bytes = sum(path.stat().st_size for path in job.bundle_directory.iterdir())

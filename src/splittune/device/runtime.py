@@ -13,7 +13,7 @@ from splittune.device.passes.packer import NoteTokenizer, PackedStep
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.replay.front import Front
 from splittune.job import bundle
-from splittune.protocol.activations import encode_passes
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
 from splittune.protocol.messages import Encoding, JobDescription, StepPayload
 
 GraphInputs = dict[str, npt.NDArray[np.generic]]
@@ -101,7 +101,7 @@ class FrontRuntime:
         return all(file.sha256 == checksums.get(name) for name, file in self._files.items())
 
     def compute_payload(
-        self, front: Front, step: PackedStep, seed: int, encoding: Encoding = Encoding.FLOAT16
+        self, front: Front, step: PackedStep, seed: int, encoding: Encoding = DEFAULT_ENCODING
     ) -> StepPayload:
         """Run step through front at +epsilon and -epsilon along the direction of seed.
 

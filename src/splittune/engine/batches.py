@@ -12,9 +12,10 @@ from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.codegen.matrices import round_up
 from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.layers.losses import RESULT_COUNT
+from splittune.engine.kernels.layers.uploads import IS_FLOAT16
 from splittune.engine.kernels.program.task_graph import Int64Array, Tokens
 from splittune.job.architecture import Architecture
-from splittune.protocol.activations import get_row_size
+from splittune.protocol.activations import SUPPORTED_ENCODINGS, get_row_sizes
 from splittune.protocol.messages import Encoding, StepPayload
 
 # The split depends on the notes alone, so results do not depend on thread_count.
@@ -43,9 +44,9 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     passes = [data for step in payloads for data in (step.plus, step.minus)]
     addresses = np.frombuffer(bytes((ctypes.c_char_p * len(passes))(*passes)), np.int64).reshape(-1, 2)
     rows = np.arange(len(labels)) - (token_counts.cumsum() - token_counts).repeat(token_counts)
-    upload_addresses = (
-        addresses.repeat(token_counts, axis=0) + (rows * row_sizes.repeat(token_counts))[:, None]
-    )
+    is_float16 = [step.encoding is Encoding.FLOAT16 for step in payloads]
+    upload_addresses = np.column_stack([addresses, is_float16]).repeat(token_counts, axis=0)
+    upload_addresses[:, :IS_FLOAT16] += rows[:, None] * row_sizes.repeat(token_counts, axis=0)
 
     note_starts = note_lengths.cumsum(dtype=np.int64) - note_lengths
     # A segment is the notes that start in one block of SEGMENT_LENGTH rows, so it depends on its step alone.
@@ -56,8 +57,9 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     step_indexes = step_stops.searchsorted(starts, "right")
     comparisons = step_indexes, rows[starts], rows[first_starts[shares_start]], row_sizes[step_indexes]
     shares_start[shares_start] = [
-        _are_rows_equal(payloads[index], first, second, size_bytes)
-        for index, first, second, size_bytes in np.transpose(comparisons).tolist()
+        _are_rows_equal(payloads[index].plus, first, second, plus_bytes)
+        and _are_rows_equal(payloads[index].minus, first, second, minus_bytes)
+        for index, first, second, plus_bytes, minus_bytes in np.column_stack(comparisons).tolist()
     ]
     is_kept = np.ones(len(labels), bool)
     is_kept[note_starts[shares_start]] = False
@@ -80,18 +82,18 @@ def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architectur
     )
 
 
-def _are_rows_equal(payload: StepPayload, first_row: int, second_row: int, size_bytes: int) -> bool:
+def _are_rows_equal(field: bytes, first_row: int, second_row: int, size_bytes: int) -> bool:
     first, second = (slice(row * size_bytes, (row + 1) * size_bytes) for row in (first_row, second_row))
-    return payload.plus[first] == payload.plus[second] and payload.minus[first] == payload.minus[second]
+    return field[first] == field[second]
 
 
 def _check_sizes(
     payloads: Sequence[StepPayload], architecture: Architecture
 ) -> tuple[npt.NDArray[np.uint16], Int64Array, Int64Array]:
-    """Return the notes' lengths, and each step's token count and row size in bytes."""
-    if encodings := {step.encoding for step in payloads} - {Encoding.FLOAT16}:
+    """Return the notes' lengths, and each step's token count and two row sizes in bytes."""
+    if encodings := {step.encoding for step in payloads} - set(SUPPORTED_ENCODINGS):
         raise InvalidInputError(f"the engine cannot read {encodings=}")
-    row_sizes = np.full(len(payloads), get_row_size(Encoding.FLOAT16, architecture.hidden_size))
+    row_sizes = np.array([get_row_sizes(step.encoding, architecture.hidden_size) for step in payloads])
     sizes = np.array(
         [(len(step.note_lengths), len(step.labels), len(step.plus), len(step.minus)) for step in payloads]
     )
@@ -102,8 +104,8 @@ def _check_sizes(
             f"each step needs note_lengths from 1 to max_position_count={architecture.max_position_count}"
         )
     token_counts = np.add.reduceat(note_lengths, note_counts.cumsum() - note_counts, dtype=np.int64)
-    upload_bytes = token_counts * row_sizes
-    is_wrong = sizes != np.column_stack([2 * note_counts, 4 * token_counts, upload_bytes, upload_bytes])
+    upload_bytes = token_counts[:, None] * row_sizes
+    is_wrong = sizes != np.column_stack([2 * note_counts, 4 * token_counts, upload_bytes])
     if is_wrong.any():
         raise InvalidInputError(
             f"payload fields of {sizes[is_wrong.any(axis=1)][0]} bytes do not match note_lengths"

@@ -14,7 +14,7 @@ from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.weight_arrays import FrontLoader, WeightArrays, load_front_arrays, open_base_arrays
 from splittune.protocol.identifiers import derive_seed
-from splittune.protocol.messages import Encoding, StepPayload
+from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_SITE
 
 _FRONT_CACHE_BYTES = 2**30  # A front that does not fit is replayed for each of its steps.
@@ -136,9 +136,7 @@ class ServiceTraining:
 
     def _compute_payload(self, device_index: int, step: PackedStep) -> StepPayload:
         front = self._get_front(device_index)
-        return self._runtime.compute_payload(
-            front, step, self._derive_next_seed(device_index), Encoding.FLOAT16
-        )
+        return self._runtime.compute_payload(front, step, self._derive_next_seed(device_index))
 
     def _train_round(self, steps: dict[int, PackedStep]) -> None:
         payloads = self._engine.workers.run_tasks(

@@ -12,6 +12,7 @@ from splittune.model.definition import run_back, run_blocks
 from splittune.model.numpy_operations import Array, NumpyOperations, compute_softmax
 from splittune.model.scoring import group_segments
 from splittune.model.weight_arrays import WeightSource
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
 from splittune.protocol.messages import StepPayload
 
 _MAX_BATCH_NOTE_COUNT = 128
@@ -88,8 +89,13 @@ def generate_steps(settings: JobSettings, weights: WeightSource, seed: int) -> l
         lengths = [len(note) - 1 for note in group]
         operations = NumpyOperations(settings.architecture, weights, lengths)
         hidden = operations.embed_tokens(np.concatenate([note[:-1] for note in group]))
-        upload = run_blocks(operations, hidden, range(settings.cut_layer)).astype("<f2").tobytes()
+        hidden = run_blocks(operations, hidden, range(settings.cut_layer))
+        plus, minus = encode_passes(np.stack([hidden, hidden]), DEFAULT_ENCODING)
         labels = np.concatenate([note[1:] for note in group]).astype("<i4").tobytes()
         note_lengths = np.array(lengths, "<u2").tobytes()
-        payloads.append(StepPayload(note_lengths=note_lengths, labels=labels, plus=upload, minus=upload))
+        payloads.append(
+            StepPayload(
+                note_lengths=note_lengths, labels=labels, plus=plus, minus=minus, encoding=DEFAULT_ENCODING
+            )
+        )
     return payloads

@@ -27,6 +27,7 @@ class Encoding(StrEnum):
     """The layout of `StepPayload.plus` and `StepPayload.minus`; see `protocol.activations`."""
 
     FLOAT16 = "float16"
+    INT14_10 = "int14_10"
     INT8 = "int8"  # Never scored. Retries and recorded payloads of releases 0.2.0 to 0.3.1 name it.
 
 

@@ -11,6 +11,7 @@ import numpy as np
 
 from splittune.engine.interface import ComputeReport, Trainer
 from splittune.job.settings import JobSettings
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
 from splittune.protocol.messages import StepPayload
 from splittune.server.admission.load import CapacityEstimator
 
@@ -48,10 +49,12 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
 def _build_payload(settings: JobSettings) -> StepPayload:
     architecture, rng = settings.architecture, np.random.default_rng(0)
     token_count = min(settings.device.mean_step_tokens, architecture.max_position_count)
-    activations = rng.standard_normal((token_count, architecture.hidden_size)).astype("<f2").tobytes()
+    activations = rng.standard_normal((token_count, architecture.hidden_size), np.float32)
+    plus, minus = encode_passes(np.stack([activations, activations]), DEFAULT_ENCODING)
     return StepPayload(
         note_lengths=np.array([token_count], "<u2").tobytes(),
         labels=rng.integers(architecture.vocabulary_size, size=token_count).astype("<i4").tobytes(),
-        plus=activations,
-        minus=activations,
+        plus=plus,
+        minus=minus,
+        encoding=DEFAULT_ENCODING,
     )

@@ -41,6 +41,15 @@ def test_payload():
     assert int8_hash.hex() == "983a5397a3daa6019fc7f18d46c40d1f"
 
 
+def test_int14_10_payload():
+    vector = VECTORS["int14_10"]
+    fields = {name: bytes.fromhex(vector[name]) for name in ("note_lengths", "labels", "plus", "minus")}
+    payload = StepPayload(**fields, encoding=Encoding.INT14_10)
+
+    assert encode_passes(np.float32(vector["activations"]), payload.encoding) == (payload.plus, payload.minus)
+    assert identifiers.hash_payload(payload).hex() == vector["payload_hash"]
+
+
 def test_note_keys():
     note, texts = VECTORS["note"], TextList()
     for note_id in (note["id"], None, None):

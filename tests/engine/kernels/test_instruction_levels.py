@@ -42,6 +42,7 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
         f"{independence_test}[auto-opt]",
         "tests/engine/kernels/test_int8_products.py",
         "tests/engine/kernels/test_memory_bounds.py",
+        "tests/engine/kernels/test_uploads.py",
     ]
     run_python("-m", "pytest", "-q", "-p", "no:cacheprovider", *test_paths)
 

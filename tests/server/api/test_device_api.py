@@ -99,7 +99,7 @@ def test_int8_upload_is_rejected_unless_its_step_has_committed(device):
 
     reply = retry_refusals(lambda: device.submit_step(grant.ticket, payload))
 
-    assert grant.encodings == ("float16",)
+    assert grant.encodings == ("int14_10", "float16")
     assert isinstance(reply, Rejection)
     assert reply.cause == "invalid_ticket"  # After `invalid_payload`, a device would skip its notes.
     assert "encoding=int8" in reply.message

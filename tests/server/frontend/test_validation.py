@@ -9,7 +9,8 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from splittune.common.errors import InvalidInputError
-from splittune.protocol.messages import BeginRequest, HistoryRequest, PredictRequest, SubmitRequest
+from splittune.protocol.activations import decode_passes, encode_passes
+from splittune.protocol.messages import BeginRequest, Encoding, HistoryRequest, PredictRequest, SubmitRequest
 from splittune.server.api.operator_api import decode_command
 from splittune.server.frontend.validation import PayloadValidator
 from splittune.server.replies import decode_message
@@ -38,6 +39,8 @@ def job_settings(tmp_path_factory):
         ({"note_lengths": np.array([8, 0], "<u2").tobytes()}, "must be positive"),
         ({"note_lengths": np.array([65_535, 9], "<u2").tobytes()}, "the sum is 65544"),
         ({"plus": bytes(2 * 8 * 32)}, "plus has 512 bytes"),
+        ({"encoding": Encoding.INT14_10}, "expected 928 for int14_10"),
+        ({"encoding": Encoding.INT14_10, "plus": bytes(928)}, "expected 672 for int14_10"),
         ({"minus": b""}, "minus has 0 bytes"),
         ({"pass_marker": bytes(16)}, "pass_marker has 16 bytes"),
         ({"note_keys": bytes(7)}, "note_keys has 7 bytes"),
@@ -62,6 +65,46 @@ def test_exactly_the_float16_values_within_the_limit_are_accepted(job_settings):
             validator.validate_prompt(bytes(2 * HIDDEN_SIZE - 2) + value.tobytes())
             is_accepted[index] = True
     assert is_accepted.tolist() == [abs(value) <= job_settings.max_activation for value in values.tolist()]
+
+
+def build_block_payload(plus, minus):
+    return msgspec.structs.replace(
+        build_payload(HIDDEN_SIZE), plus=plus, minus=minus, encoding=Encoding.INT14_10
+    )
+
+
+@pytest.mark.parametrize(("pass_index", "name"), [(0, "plus"), (1, "minus")])
+@pytest.mark.parametrize("factor", [0, 0.99, -0.99, 1.01, -1.01, 1e30, np.inf, np.nan])
+def test_int14_10_value_is_accepted_within_the_limit(job_settings, pass_index, name, factor):
+    passes = np.zeros((2, 8, HIDDEN_SIZE), np.float32)
+    passes[pass_index, -1, -1] = factor * job_settings.max_activation
+    payload = build_block_payload(*encode_passes(passes, Encoding.INT14_10))
+    with (
+        contextlib.nullcontext()
+        if abs(factor) < 1
+        else pytest.raises(InvalidInputError, match=f"{name} contains")
+    ):
+        PayloadValidator(job_settings).validate_step(payload)
+
+
+def test_arbitrary_int14_10_blocks_are_accepted_exactly_if_their_values_are_within_the_limit(job_settings):
+    validator, rng, outcomes = PayloadValidator(job_settings), np.random.default_rng(0), set()
+    for max_index in range(256):
+        for _ in range(4):
+            fields = [rng.integers(256, size=(32, size), dtype=np.uint8) for size in (29, 21)]
+            for blocks in fields:
+                blocks[:, 0] = 0
+                blocks[-1, 0] = max_index
+            fields[rng.integers(2)][-1, 0] = rng.integers(max_index + 1)
+            payload, is_accepted = build_block_payload(*(blocks.tobytes() for blocks in fields)), False
+            with contextlib.suppress(InvalidInputError):
+                validator.validate_step(payload)
+                is_accepted = True
+            outcomes.add(is_accepted)
+            assert is_accepted == (
+                abs(decode_passes(payload, HIDDEN_SIZE)).max() <= job_settings.max_activation
+            )
+    assert outcomes == {False, True}
 
 
 def test_largest_valid_step_fits_the_body_limit(job_settings):

@@ -34,7 +34,7 @@ _BATCH_SECONDS = 0.01
 
 
 def precompute_payloads(
-    runtime: FrontRuntime, texts: Sequence[str], count: int, seed: int, encoding: Encoding = Encoding.FLOAT16
+    runtime: FrontRuntime, texts: Sequence[str], count: int, seed: int
 ) -> list[StepPayload]:
     """Return count payloads whose token counts are evenly spaced quantiles of a device's step lengths."""
     candidate_count = count * _CANDIDATES_PER_PAYLOAD
@@ -42,7 +42,7 @@ def precompute_payloads(
     candidates.sort(key=lambda step: step.token_count)
     front = Front(runtime.manifest, runtime.base_weights_file)
     steps = candidates[_CANDIDATES_PER_PAYLOAD // 2 :: _CANDIDATES_PER_PAYLOAD]
-    return [runtime.compute_payload(front, step, index, encoding) for index, step in enumerate(steps)]
+    return [runtime.compute_payload(front, step, index) for index, step in enumerate(steps)]
 
 
 class _PrecomputedState(DeviceState):
@@ -63,8 +63,7 @@ def run_load_worker(
 ) -> None:
     gevent.get_hub().NOT_ERROR += (SplittuneError,)  # The shard reports it, without a traceback.
     texts = [text for visits in slot_visits[:_SAMPLED_DEVICE_COUNT] for text in visits[0].load_notes(0)]
-    encoding = Encoding.FLOAT16
-    payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index, encoding)
+    payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index)
     states = defaultdict[str, DeviceState](functools.partial(_PrecomputedState, payloads))
     record_ack = functools.partial(table.record_ack, worker_index)
     with contextlib.ExitStack() as stack:

@@ -7,8 +7,7 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.job.architecture import Architecture, WeightShapes
 from splittune.job.device_settings import DeviceSettings
-from splittune.protocol.activations import get_row_size
-from splittune.protocol.messages import Encoding
+from splittune.protocol.activations import DEFAULT_ENCODING, get_row_sizes
 
 # Resident memory of the Python client on Linux, measured by benchmarks/device/real_size.py.
 _RUNTIME_BYTES = 110_000_000
@@ -27,9 +26,7 @@ def count_parameters(shapes: WeightShapes) -> int:
     return sum(math.prod(shape) for shape in shapes.values())
 
 
-def estimate_device_cost(
-    architecture: Architecture, cut_layer: int, device: DeviceSettings, encoding: Encoding = Encoding.FLOAT16
-) -> DeviceCost:
+def estimate_device_cost(architecture: Architecture, cut_layer: int, device: DeviceSettings) -> DeviceCost:
     """Return the memory, compute and upload that a front of cut_layer blocks needs."""
     shapes = architecture.get_block_shapes(range(cut_layer))
     parameter_count = count_parameters(shapes)
@@ -37,7 +34,7 @@ def estimate_device_cost(
     row_count = 2 * device.max_step_tokens
     widest_layer_size = max(shape[0] for shape in shapes.values())
     activation_count = row_count * (8 * widest_layer_size + 3 * architecture.head_count * row_count)
-    token_upload_bytes = 2 * get_row_size(encoding, architecture.hidden_size) + 4  # With an int32 label.
+    token_upload_bytes = sum(get_row_sizes(DEFAULT_ENCODING, architecture.hidden_size)) + 4  # An int32 label.
     return DeviceCost(
         trainable_parameter_count=parameter_count,
         memory_bytes=4 * (parameter_count + position_count + activation_count)

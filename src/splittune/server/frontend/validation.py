@@ -6,7 +6,12 @@ import numpy as np
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.settings import JobSettings
-from splittune.protocol.activations import get_row_size
+from splittune.protocol.activations import (
+    SUPPORTED_ENCODINGS,
+    compute_magnitude_bound,
+    decode_passes,
+    get_row_sizes,
+)
 from splittune.protocol.messages import (
     MAX_PASS_MARKER_SIZE_BYTES,
     NOTE_KEY_SIZE_BYTES,
@@ -26,8 +31,11 @@ class PayloadValidator:
         self._vocabulary_size = settings.architecture.vocabulary_size
         self._max_step_tokens = settings.device.max_step_tokens
         self._max_activation = settings.max_activation
-        # Per token: two float16 rows, one int32 label and at most one uint16 note length and one note key.
-        token_size_bytes = 4 * self._hidden_size + 6 + NOTE_KEY_SIZE_BYTES
+        self._row_sizes = {
+            encoding: get_row_sizes(encoding, self._hidden_size) for encoding in SUPPORTED_ENCODINGS
+        }
+        # Per token: two rows, one int32 label and at most one uint16 note length and one note key.
+        token_size_bytes = max(map(sum, self._row_sizes.values())) + 6 + NOTE_KEY_SIZE_BYTES
         self.max_body_size_bytes = self._max_step_tokens * token_size_bytes + _ENVELOPE_SIZE_BYTES
 
     def validate_step(self, payload: StepPayload) -> None:
@@ -65,15 +73,24 @@ class PayloadValidator:
             raise InvalidInputError(
                 f"pass_marker has {len(payload.pass_marker)} bytes; the limit is {MAX_PASS_MARKER_SIZE_BYTES}"
             )
-        self._validate_size("plus", payload.plus, payload.encoding, token_count)
-        self._validate_size("minus", payload.minus, payload.encoding, token_count)
-        self._validate_float16_values("plus", payload.plus)
-        self._validate_float16_values("minus", payload.minus)
+        plus_row_size, minus_row_size = self._row_sizes[payload.encoding]
+        self._validate_size("plus", payload.plus, payload.encoding, token_count, plus_row_size)
+        self._validate_size("minus", payload.minus, payload.encoding, token_count, minus_row_size)
+        if payload.encoding is Encoding.FLOAT16:
+            self._validate_float16_values("plus", payload.plus)
+            self._validate_float16_values("minus", payload.minus)
+        elif not compute_magnitude_bound(payload) <= self._max_activation:
+            # The bound is not tight, so the decoded values decide.
+            for name, values in zip(
+                ("plus", "minus"), decode_passes(payload, self._hidden_size), strict=True
+            ):
+                self._validate_magnitude(name, float(np.abs(values).max()))
 
     def validate_prompt(self, activations: bytes) -> None:
-        token_count = len(activations) // (2 * self._hidden_size)
+        row_size, _ = self._row_sizes[Encoding.FLOAT16]
+        token_count = len(activations) // row_size
         self._validate_token_count(token_count)
-        self._validate_size("activations", activations, Encoding.FLOAT16, token_count)
+        self._validate_size("activations", activations, Encoding.FLOAT16, token_count, row_size)
         self._validate_float16_values("activations", activations)
 
     def _validate_token_count(self, token_count: int) -> None:
@@ -82,8 +99,10 @@ class PayloadValidator:
                 f"token_count={token_count} must be between 1 and max_step_tokens={self._max_step_tokens}"
             )
 
-    def _validate_size(self, name: str, activations: bytes, encoding: Encoding, token_count: int) -> None:
-        expected_size = token_count * get_row_size(encoding, self._hidden_size)
+    def _validate_size(
+        self, name: str, activations: bytes, encoding: Encoding, token_count: int, row_size: int
+    ) -> None:
+        expected_size = token_count * row_size
         if len(activations) != expected_size:
             raise InvalidInputError(
                 f"{name} has {len(activations)} bytes; expected {expected_size} for {encoding} "
@@ -94,7 +113,9 @@ class PayloadValidator:
         # Float16 magnitudes order as their bit patterns do, with NaN last. NumPy's integer maximum is
         # vectorized and its float16 maximum is not.
         magnitude_bits = (np.frombuffer(activations, "<u2") & _FLOAT16_MAGNITUDE_MASK).max()
-        magnitude = float(magnitude_bits.view(np.float16))
+        self._validate_magnitude(name, float(magnitude_bits.view(np.float16)))
+
+    def _validate_magnitude(self, name: str, magnitude: float) -> None:
         if not magnitude <= self._max_activation:
             raise InvalidInputError(
                 f"{name} contains the magnitude {magnitude}; every value must be finite and at most "
