@@ -34,7 +34,7 @@ def test_slot_holds_one_front_however_many_devices_have_left(tmp_path):
     initial_count = count_fronts()
 
     slot = Slot(settings, runtime, visits, DeviceOptions())
-    slot.follow_schedule(0.0, lambda: None)
+    slot.follow_schedule(0.0, lambda: None, lambda delay_seconds: None)
 
     assert count_fronts() == initial_count + 1
     slot.close()
@@ -54,7 +54,7 @@ def run_scheduled_steps(pool, directory, step_count, **options):
     [[visit]] = plan_slots(settings, runtime.manifest.device)
     visit.steps[:] = [DueStep(due_time=0, skip_time=600, abandon_time=600) for _ in visit.steps]
     with contextlib.closing(Slot(settings, runtime, [visit], DeviceOptions(sync_writes=False))) as slot:
-        slot.follow_schedule(time.time(), lambda: acks.append(True))
+        slot.follow_schedule(time.time(), lambda: acks.append(True), lambda delay_seconds: None)
     return len(acks)
 
 

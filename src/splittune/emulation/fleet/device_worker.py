@@ -17,6 +17,12 @@ from splittune.emulation.fleet.worker_table import EmulatedDevice, WorkerTable
 _DEVICES_PER_DIGEST_SAMPLE = 16
 
 
+class _FleetDevice(Device):
+    def connect(self) -> None:
+        """Connect and fetch the servers' URLs, if the device was given its state."""
+        self._retry_operation(lambda session: None)
+
+
 class Slot:
     """Runs consecutive visits, with one open device at a time. Call `close` when done."""
 
@@ -34,6 +40,7 @@ class Slot:
         self._runtime = runtime
         self._visits = visits
         self._options = options
+        self._has_earlier_run = settings.get_event_path(visits[0].credential.id).exists()
         self.device = self._open_device(visits[0])
 
     def connect_early(self) -> None:
@@ -42,21 +49,29 @@ class Slot:
         It warms up in either case: a handheld has its own CPU for that, and emulated ones would queue.
         """
         if self._visits[0].is_connected_early:
-            self.device.synchronize()
+            # A server answers 16 history requests at a time, so thousands of empty ones delay the start.
+            if self._states is None or self._has_earlier_run:
+                self.device.synchronize()
+            else:
+                self.device.connect()
         self.device.warm_up()
 
-    def follow_schedule(self, start_time: float, record_ack: Callable[[], None]) -> None:
-        idle_count = 0
+    def follow_schedule(
+        self, start_time: float, record_ack: Callable[[], None], record_start: Callable[[float], None]
+    ) -> None:
+        """record_start receives the delay of each step that did not wait for the previous step's ack."""
+        idle_count, idle_time = 0, 0.0
         for visit in self._visits:
             if visit is not self._visits[0]:
                 self.close()
                 self.device = self._open_device(visit)
             for step in visit.steps:
-                _sleep_until(start_time + step.due_time)
+                _sleep_until(due_time := start_time + step.due_time)
+                if idle_time <= due_time:
+                    record_start(max(0.0, time.time() - due_time))
                 if (elapsed_seconds := time.time() - start_time) < step.skip_time:
-                    result = self.device.run_step(
-                        start_time + step.due_time, step.abandon_time - elapsed_seconds
-                    )
+                    result = self.device.run_step(due_time, step.abandon_time - elapsed_seconds)
+                    idle_time = time.time()
                     if result.status is StepStatus.ACKED:
                         record_ack()
                     idle_count += result.status is StepStatus.IDLE
@@ -72,7 +87,7 @@ class Slot:
         if self._states is None:
             gc.collect()  # Reference cycles would keep each departed device's front in memory.
 
-    def _open_device(self, visit: EmulatedDevice) -> Device:
+    def _open_device(self, visit: EmulatedDevice) -> _FleetDevice:
         settings, device_id = self._settings, visit.credential.id
         options = dataclasses.replace(
             self._options,
@@ -82,7 +97,7 @@ class Slot:
         )
         directory = settings.get_data_directory(device_id)
         state = None if self._states is None else self._states[device_id]
-        device = Device(
+        device = _FleetDevice(
             visit.urls, visit.credential, directory, runtime=self._runtime, options=options, state=state
         )
         if state is None:
@@ -103,7 +118,11 @@ def run_device_worker(
         slot.connect_early()
         if settings.step_count is None:
             with table.join_run(worker_index) as start_time:
-                slot.follow_schedule(start_time, functools.partial(table.record_ack, worker_index))
+                slot.follow_schedule(
+                    start_time,
+                    functools.partial(table.record_ack, worker_index),
+                    functools.partial(table.record_start, worker_index),
+                )
         else:
             shard_step_count = len(range(settings.shard_index, settings.step_count, settings.shard_count))
             _run_closed_loop(slot.device, shard_step_count, table, worker_index)

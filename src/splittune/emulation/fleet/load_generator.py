@@ -7,6 +7,7 @@ that are unrelated to the granted seeds. The load therefore measures capacity, n
 
 import contextlib
 import functools
+import gc
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -28,9 +29,11 @@ from splittune.protocol.messages import Encoding, StepPayload
 _PAYLOAD_COUNT = 128
 _CANDIDATES_PER_PAYLOAD = 32
 _SAMPLED_DEVICE_COUNT = 16
-_CONCURRENT_CONNECT_COUNT = 16
+_CONCURRENT_CONNECT_COUNT = 32
 # The devices of a process run at this interval, since a batch finds warm caches. It adds to their latency.
 _BATCH_SECONDS = 0.01
+# An fsync of one device's event log would block all devices of its process (journal/1511).
+_DEVICE_OPTIONS = DeviceOptions(sync_writes=False)
 
 
 def precompute_payloads(
@@ -66,15 +69,19 @@ def run_load_worker(
     payloads = precompute_payloads(runtime, texts, _PAYLOAD_COUNT, worker_index)
     states = defaultdict[str, DeviceState](functools.partial(_PrecomputedState, payloads))
     record_ack = functools.partial(table.record_ack, worker_index)
+    record_start = functools.partial(table.record_start, worker_index)
     with contextlib.ExitStack() as stack:
         slots = [
-            stack.enter_context(contextlib.closing(Slot(settings, runtime, visits, DeviceOptions(), states)))
+            stack.enter_context(contextlib.closing(Slot(settings, runtime, visits, _DEVICE_OPTIONS, states)))
             for visits in slot_visits
         ]
         Pool(_CONCURRENT_CONNECT_COUNT).map(Slot.connect_early, slots)
+        gc.freeze()  # A full collection over the devices' objects would block them for about 0.1 s.
         with table.join_run(worker_index) as start_time:
             stack.callback(gevent.spawn(_batch_events).kill)
-            greenlets = [gevent.spawn(slot.follow_schedule, start_time, record_ack) for slot in slots]
+            greenlets = [
+                gevent.spawn(slot.follow_schedule, start_time, record_ack, record_start) for slot in slots
+            ]
             gevent.joinall(greenlets)  # The other devices continue if one fails.
             for greenlet in greenlets:
                 greenlet.get()

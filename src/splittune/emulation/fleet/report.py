@@ -11,6 +11,7 @@ import msgspec
 
 from splittune.common.errors import InvalidInputError
 from splittune.common.histogram import compute_bucket_indexes, compute_upper_bounds, find_quantile
+from splittune.emulation.fleet.machine_load import MachineLoad
 from splittune.emulation.fleet.workload import LATENCY_TARGET_SECONDS, Workload
 from splittune.protocol.events import AckEvent, Event, RefusalEvent, RejectionEvent, SubmitEvent, TimeoutEvent
 
@@ -35,6 +36,7 @@ class StageCounters(msgspec.Struct, kw_only=True):
     refusal_counts: dict[str, int] = {}
     rejection_counts: dict[str, int] = {}
     latency_buckets: dict[int, int] = {}
+    upload_delay_buckets: dict[int, int] = {}  # From the due time to the upload that was acked.
     staleness_counts: dict[int, int] = {}
     site_due_counts: dict[str, int] = {}
     site_on_time_counts: dict[str, int] = {}
@@ -77,14 +79,13 @@ class StageCounters(msgspec.Struct, kw_only=True):
         self.window_end_time = max(self.window_end_time, other.window_end_time)
 
     def _add_ack(self, site: str, ack: AckEvent) -> None:
-        latency_seconds = max(ack.time - ack.due_time, _MIN_LATENCY_SECONDS)
+        latency_seconds = ack.time - ack.due_time
         is_on_time = latency_seconds <= LATENCY_TARGET_SECONDS
         _increment(self.ack_timeline, int(ack.time - self.start_time))
         _increment(self.on_time_timeline, int(ack.due_time - self.start_time), is_on_time)
         if self._is_measured(ack.due_time):
-            _increment(
-                self.latency_buckets, int(compute_bucket_indexes(latency_seconds, _BUCKETS_PER_DOUBLING))
-            )
+            _increment(self.latency_buckets, _find_bucket(latency_seconds))
+            _increment(self.upload_delay_buckets, _find_bucket(ack.sent_time - ack.due_time))
             _increment(self.staleness_counts, ack.staleness)
             _increment(self.site_on_time_counts, site, is_on_time)
 
@@ -115,6 +116,7 @@ class ShardReport(msgspec.Struct, frozen=True, kw_only=True):
     cpu_seconds: float  # Of all device processes, from their first step to their last.
     private_bytes: int  # Of all device processes, after their last step.
     errors: list[str]
+    machine_loads: list[MachineLoad] = []  # By stage. Empty in a closed loop.
 
 
 def read_shard_report(path: Path) -> ShardReport:
@@ -143,9 +145,9 @@ def summarize_reports(reports: Sequence[ShardReport], *, has_timeline: bool = Fa
         )
         for report in reports:
             merged.add_counters(report.stages[stage_index])
-        stages.append(
-            _summarize_stage(merged) | ({"timeline": _list_timeline(merged)} if has_timeline else {})
-        )
+        stage = _summarize_stage(merged)
+        stage["shards"] = [_summarize_shard(r, stage_index) for r in reports if r.machine_loads]
+        stages.append(stage | ({"timeline": _list_timeline(merged)} if has_timeline else {}))
     step_count = sum(sum(stage.ack_timeline.values()) for report in reports for stage in report.stages)
     device_count = sum(report.device_count for report in reports)
     return {
@@ -159,19 +161,30 @@ def summarize_reports(reports: Sequence[ShardReport], *, has_timeline: bool = Fa
     }
 
 
+def _summarize_shard(report: ShardReport, stage_index: int) -> dict[str, Any]:
+    stage, load = report.stages[stage_index], report.machine_loads[stage_index]
+    return {
+        "shard_index": report.shard_index,
+        "on_time_fraction": _divide(
+            sum(stage.site_on_time_counts.values()), sum(stage.site_due_counts.values())
+        ),
+        "timeout_count": stage.timeout_count,
+        **msgspec.structs.asdict(load),
+        "saturation_causes": load.list_saturation_causes(),
+    }
+
+
 def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
     duration_seconds = stage.window_end_time - stage.window_start_time
     due_count = sum(stage.site_due_counts.values())
     acked_count = sum(stage.latency_buckets.values())
     on_time_count = sum(stage.site_on_time_counts.values())
-    latencies = {
-        round(float(compute_upper_bounds(bucket, _BUCKETS_PER_DOUBLING)), 4): count
-        for bucket, count in stage.latency_buckets.items()
-    }
+    latencies, upload_delays = map(_convert_buckets, (stage.latency_buckets, stage.upload_delay_buckets))
     # Acks arrive a round at a time, so a window can contain more acks than steps were due in it.
     steps_per_second = _divide(min(stage.window_ack_count, due_count), duration_seconds)
     quantiles = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1.0}
     return {
+        "window_start_time": stage.window_start_time,
         "duration_seconds": duration_seconds,
         "offered_steps_per_second": _divide(due_count, duration_seconds),
         "steps_per_second": steps_per_second,
@@ -185,6 +198,9 @@ def _summarize_stage(stage: StageCounters) -> dict[str, Any]:
         **{
             f"ack_{name}_seconds": find_quantile(latencies, value, due_count)
             for name, value in quantiles.items()
+        },
+        "upload_delay_seconds": {
+            name: find_quantile(upload_delays, value, acked_count) for name, value in quantiles.items()
         },
         "staleness_versions": {
             name: find_quantile(stage.staleness_counts, value, acked_count)
@@ -232,13 +248,19 @@ def format_stage(stage: Mapping[str, Any]) -> str:
     """Return one element of a summary's stages as text."""
     latencies = (stage[f"ack_{name}_seconds"] for name in ("p50", "p99"))
     median, tail = ("unacked" if seconds is None else f"{seconds:.2f} s" for seconds in latencies)
+    warnings = (
+        f"\nwarning: shard {shard['shard_index']} was saturated: {'; '.join(shard['saturation_causes'])}. "
+        f"It had {shard['on_time_fraction']:.2%} within {LATENCY_TARGET_SECONDS:g} s"
+        for shard in stage["shards"]
+        if shard["saturation_causes"]
+    )
     return (
         f"{stage['steps_per_second']:,.1f} steps/s of {stage['offered_steps_per_second']:,.1f} offered "
         f"({stage['tokens_per_second']:,.0f} tokens/s); {stage['on_time_fraction']:.2%} within "
         f"{LATENCY_TARGET_SECONDS:g} s ({stage['worst_window_on_time_fraction']:.2%} in the worst "
         f"{WINDOW_SECONDS} s); p50 {median}, p99 {tail}; {stage['late_step_count']:,} late, "
         f"{stage['unacked_step_count']:,} skipped or abandoned, "
-        f"{sum(stage['refusal_counts'].values()):,} refusals"
+        f"{sum(stage['refusal_counts'].values()):,} refusals{''.join(warnings)}"
     )
 
 
@@ -252,6 +274,18 @@ def format_summary(summary: Mapping[str, Any]) -> str:
     )
     errors = (f"error: {error}" for error in summary["errors"])
     return "\n".join([header, *map(format_stage, summary["stages"]), *errors])
+
+
+def _find_bucket(seconds: float) -> int:
+    return int(compute_bucket_indexes(max(seconds, _MIN_LATENCY_SECONDS), _BUCKETS_PER_DOUBLING))
+
+
+def _convert_buckets(buckets: Mapping[int, int]) -> dict[float, int]:
+    """Return the counts by each bucket's upper bound in seconds."""
+    return {
+        round(float(compute_upper_bounds(bucket, _BUCKETS_PER_DOUBLING)), 4): count
+        for bucket, count in buckets.items()
+    }
 
 
 def _increment(counts: dict[_Key, int], key: _Key, amount: int = 1) -> None:

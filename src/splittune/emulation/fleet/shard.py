@@ -18,6 +18,7 @@ from splittune.common.machine import count_usable_cores
 from splittune.device import FrontRuntime
 from splittune.emulation.fleet.device_worker import run_device_worker
 from splittune.emulation.fleet.load_generator import run_load_worker
+from splittune.emulation.fleet.machine_load import LoadSampler
 from splittune.emulation.fleet.planning import plan_slots
 from splittune.emulation.fleet.report import FleetIdentity, ShardReport, StageCounters
 from splittune.emulation.fleet.runner import ShardMessage
@@ -55,7 +56,14 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
             "holds during a fork stays locked in the child"
         )
     table = WorkerTable(len(workers))
-    errors = supervise_workers(settings, workers, table, report_progress, StallTimeouts())
+    sampler = LoadSampler(table, settings.workload.list_window_times() if settings.workload else ())
+
+    def handle_progress(step_count: int) -> None:
+        sampler.sample_if_due()
+        report_progress(step_count)
+
+    errors = supervise_workers(settings, workers, table, handle_progress, StallTimeouts())
+    machine_loads = sampler.list_loads()
     stages = count_stages(settings, [visit for visits in slots for visit in visits], table.start_time)
     return ShardReport(
         fleet=FleetIdentity(
@@ -75,6 +83,7 @@ def run_shard(settings: FleetSettings, report_progress: Callable[[int], None]) -
         cpu_seconds=float(table.rows["cpu_seconds"].sum()),
         private_bytes=int(table.rows["private_bytes"].sum()),
         errors=errors,
+        machine_loads=machine_loads,
     )
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import psutil
 
 from splittune.common.credentials import Credential
-from splittune.emulation.fleet.workload import DueStep
+from splittune.emulation.fleet.workload import MAX_START_DELAY_SECONDS, DueStep
 
 POLL_SECONDS = 0.1
 
@@ -19,7 +19,11 @@ _ROW_DTYPE = np.dtype(
     [
         ("step_count", "i8"),  # Acked steps; in a closed loop, including those of earlier runs.
         ("claimed_count", "i8"),  # In a closed loop, step_count plus the step in flight.
-        ("cpu_seconds", "f8"),
+        ("cpu_seconds", "f8"),  # Since the start of the run, as of the worker's last step.
+        ("initial_cpu_seconds", "f8"),
+        ("start_count", "i8"),  # Steps for whose due time an idle device waited.
+        ("delayed_start_count", "i8"),  # Those that it started over MAX_START_DELAY_SECONDS late.
+        ("start_delay_seconds", "f8"),  # Summed over start_count.
         ("private_bytes", "i8"),
         ("start_time", "f8"),  # 0 until the parent starts the run.
         ("is_ready", "?"),
@@ -60,9 +64,9 @@ class WorkerTable:
         row["is_ready"] = True
         while not row["start_time"]:
             time.sleep(POLL_SECONDS)
-        initial_cpu_seconds = time.process_time()
+        row["initial_cpu_seconds"] = time.process_time()
         yield float(row["start_time"])
-        row["cpu_seconds"] = time.process_time() - initial_cpu_seconds
+        row["cpu_seconds"] = time.process_time() - row["initial_cpu_seconds"]
         row["is_done"] = True
         # Digests and process exits would otherwise take CPU time from the last measured steps.
         while not self.rows["is_done"].all():
@@ -71,6 +75,13 @@ class WorkerTable:
 
     def record_ack(self, worker_index: int) -> None:
         self.rows["step_count"][worker_index] += 1
+
+    def record_start(self, worker_index: int, delay_seconds: float) -> None:
+        row = self.rows[worker_index]
+        row["start_count"] += 1
+        row["delayed_start_count"] += delay_seconds > MAX_START_DELAY_SECONDS
+        row["start_delay_seconds"] += delay_seconds
+        row["cpu_seconds"] = time.process_time() - row["initial_cpu_seconds"]
 
     def claim_step(self, worker_index: int, total_step_count: int) -> bool:
         """Reserve one of total_step_count steps. Returns False once all of them are acked."""

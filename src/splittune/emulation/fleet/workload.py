@@ -17,6 +17,7 @@ from splittune.job.device_settings import DeviceSettings
 
 LATENCY_TARGET_SECONDS = 2.0
 REFERENCE_INTERVAL_SECONDS = 2.6
+MAX_START_DELAY_SECONDS = 0.1  # An idle device that starts a step later than this was delayed by its machine.
 
 DEFAULT_DEVICE_SIGMA = 0.6
 
@@ -71,6 +72,11 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def stage_seconds(self) -> float:
         return self.load_seconds + self.drain_seconds
+
+    def list_window_times(self) -> list[tuple[float, float]]:
+        """Return the start and end of each stage's measured window, relative to the start of the run."""
+        start_times = (index * self.stage_seconds for index in range(len(self.stage_rates)))
+        return [(time + self.warmup_seconds, time + self.load_seconds) for time in start_times]
 
     def check_device_count(self, device_count: int) -> None:
         min_device_count = math.ceil(max(self.stage_rates) * self.min_interval_seconds - 1e-9)
