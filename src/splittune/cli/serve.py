@@ -27,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="commit with one member, and so with one copy of the data",
     )
     parser.add_argument("--heldout", type=Path, metavar="FILE", help="notes on which to track held-out loss")
+    parser.add_argument("--trace-file", type=Path, metavar="FILE", help="append the timing of every round")
 
     addresses = parser.add_argument_group("addresses")
     addresses.add_argument(
@@ -105,6 +106,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         is_single_server=arguments.single_server,
         heldout_path=arguments.heldout,
         heldout_format=get_notes_format(arguments),
+        trace_path=arguments.trace_file,
     )
 
     from splittune.server.process import run_server_process  # Imports Numba, so it follows validation.

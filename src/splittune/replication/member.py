@@ -63,6 +63,7 @@ from splittune.replication.recovery.startup import (
 )
 from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
+from splittune.replication.rounds.timeline import RoundTracer
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.replica import Replica
 from splittune.replication.storage.committed_log import CommittedLog
@@ -217,6 +218,9 @@ class Member:
     def get_checkpoint_copies(self) -> CheckpointCopies:
         heartbeats = [*self._context.peers.get_heartbeats().values(), self._supervisor.build_heartbeat()]
         return CheckpointCopies(heartbeats, self._context.info.member_id)
+
+    def trace_rounds(self, tracer: RoundTracer) -> None:
+        self._runner.tracer = tracer
 
     def leave(self) -> None:
         """Leave at a round boundary. `run` returns once the others hold this member's copies."""

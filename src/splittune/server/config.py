@@ -23,3 +23,4 @@ class ServerConfig:
     is_single_server: bool = False
     heldout_path: Path | None = None
     heldout_format: NotesFormat = DEFAULT_NOTES_FORMAT
+    trace_path: Path | None = None

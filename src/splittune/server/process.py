@@ -39,6 +39,7 @@ from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
 from splittune.server.history_handover import wait_for_history_copies
 from splittune.server.monitoring.heldout import HeldoutEvaluator
+from splittune.server.monitoring.tracing import ServerTracer, TraceFile
 from splittune.server.predecessor import mark_upgraded_pool, retire_predecessor
 from splittune.server.rehearsal.submission import RehearsalService
 from splittune.server.replies import HTTP_SERVER_OPTIONS, hide_client_errors
@@ -95,6 +96,9 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
     settings = config.job.load_settings()
     secrets = SecretsDirectory(config.job.secrets_directory)
     async with contextlib.AsyncExitStack() as stack:
+        trace_file = config.trace_path and stack.enter_context(
+            contextlib.closing(TraceFile(config.trace_path))
+        )
         front_end = FrontEndSupervisor(config.listen_address)
         stack.push_async_callback(front_end.close)
         evaluator = _load_evaluator(config)
@@ -136,6 +140,8 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
                 evaluator.extend_curve, services.heldout_curve, services.member, services.checkpoints
             )
             coroutines.append(run_isolated("the held-out evaluation", extend_curve))
+        if trace_file:
+            coroutines.append(_start_trace(trace_file, config, services).sample_forever())
         # A full collection over Numba's objects would pause heartbeats.
         gc.collect()
         gc.freeze()
@@ -183,6 +189,22 @@ def _build_application(services: Services, device_api: DeviceApi) -> web.Applica
     application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
     application.add_routes(BackupApi(services).build_routes())
     return application
+
+
+def _start_trace(file: TraceFile, config: ServerConfig, services: Services) -> ServerTracer:
+    scheduler = services.scheduler
+    header = {"kind": "start", "member_id": config.member_id, "thread_count": config.thread_count}
+    file.submit_row(lambda: header)
+    tracer = ServerTracer(
+        file,
+        lambda: len(scheduler.queue),
+        lambda: {
+            "round_token_budget": round(scheduler.capacity.round_token_budget),
+            "capacity_steps_per_second": round(scheduler.capacity.steps_per_second),
+        },
+    )
+    services.member.trace_rounds(tracer)
+    return tracer
 
 
 def _load_evaluator(config: ServerConfig) -> HeldoutEvaluator | None:

@@ -14,13 +14,14 @@ discards. `RoundCommit` then makes the result durable (journal/0242).
 """
 
 import asyncio
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_all, run_until_first
+from splittune.common.concurrency import run_all, run_until_first
 from splittune.protocol.arithmetic import collapse_arithmetics
 from splittune.protocol.control import Command
 from splittune.replication.formats.peer_messages import MemberScores, Proposal, RoundPlan, Topic
@@ -37,7 +38,7 @@ from splittune.replication.rounds.plan import (
     encode_identities,
     group_steps,
 )
-from splittune.replication.rounds.stragglers import find_late_ranks
+from splittune.replication.rounds.stragglers import Demotion, find_late_ranks
 
 _CONCURRENT_REDUCTION_COUNT = 32
 _TILES_PER_YIELD = 8  # Staging a tile can lose the GIL, and regaining it can take 3 ms (journal/0450).
@@ -45,6 +46,7 @@ _TILES_PER_YIELD = 8  # Staging a tile can lose the GIL, and regaining it can ta
 # gradients. From the second, they would not all fit between the parent's updates and the deadline.
 _EARLY_TAKE_ROUNDS = 0.9
 _STALE_ROUNDS = 0.6
+_AGE_QUANTILE_COUNT = 16
 
 
 class DigestTieError(StateDigestError):
@@ -71,7 +73,8 @@ class RoundAttempt:
         self.plan: RoundPlan  # Valid once has_plan is set.
         self.has_plan = asyncio.Event()
         self.updates: dict[int, Buffer] = {}  # By part.
-        self.phase_end_times = {"take": get_time()}
+        self.timeline = channel.timeline
+        self.timeline.record_event("open")
         self._state = state
         self._parent = parent
         self._take_commands = take_commands
@@ -97,6 +100,7 @@ class RoundAttempt:
         if channel.rank in ranks:
             channel.send_message(channel.ranks, Topic.SCORES, value=await self._encode_scores(digest))
         values = await channel.receive_values(Topic.SCORES, ranks)
+        self.timeline.record_event("scores")
         scores = [msgspec.msgpack.decode(value, type=MemberScores) for value in values]
         _check_digests(
             digest, [s.state_digest for rank, s in zip(ranks, scores, strict=True) if rank != channel.rank]
@@ -110,7 +114,7 @@ class RoundAttempt:
             update = msgspec.structs.replace(update, arithmetics=arithmetics)
         self.updates[LEDGER_PART] = msgspec.msgpack.encode(update)
         await self.events.is_staged.wait()
-        self.phase_end_times["reduce"] = get_time()
+        self.timeline.record_event("result")
         late_ranks = find_late_ranks(channel.mailbox.arrival_times, state.settings.target_round_seconds)
         state.late_ranks = sorted(late_ranks)
         return RoundResult(digest, state.ledger.step_count + sum(plan.step_counts.values()), self.updates)
@@ -141,6 +145,34 @@ class RoundAttempt:
         if unresolved_steps := [step for step in steps if not step.outcome.done()]:
             self._state.step_source.return_steps(unresolved_steps)
 
+    def finish_trace(self) -> None:
+        """Pass the timeline to its tracer, if it has one."""
+        timeline, computation = self.timeline, self.computation
+        if timeline.tracer is None:
+            return
+        if self.has_plan.is_set():
+            timeline.values |= {
+                "is_in_plan": self.channel.rank in self.plan.step_counts,
+                "owned_tile_count": self.plan.owners.count(self.channel.rank),
+                "late_ranks": self.plan.late_ranks,
+                "demotions": [
+                    sorted(self._state.policy.get_ranks_with(level)) for level in list(Demotion)[1:]
+                ],
+            }
+        if computation and (steps := computation.steps):
+            ages = sorted(timeline.readings["open"].unix_time - step.unix_time for step in steps)
+            indexes = (
+                (2 * i + 1) * len(ages) // (2 * _AGE_QUANTILE_COUNT) for i in range(_AGE_QUANTILE_COUNT)
+            )
+            timeline.values |= {
+                "step_count": len(steps),
+                "token_count": sum(step.payload.token_count for step in steps),
+                "dropped_step_count": computation.report.dropped_step_count,
+                "step_age_milliseconds": [round(1000 * ages[index]) for index in indexes],
+                "thread_seconds": {k: round(v, 4) for k, v in computation.report.thread_seconds.items()},
+            }
+        timeline.tracer.write_round(timeline)
+
     def _list_scoring_ranks(self) -> list[int]:
         """Return the members whose state has affected the round, or all instead of a single one."""
         ranks = {self.channel.coordinator_rank, *self.plan.owners, *self.plan.list_computing_ranks()}
@@ -151,6 +183,7 @@ class RoundAttempt:
         await run_until_first(self._propose_steps(), channel.wait_for_topic(Topic.PLAN))
         message, _ = await channel.receive_message(Topic.PLAN)
         plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
+        self.timeline.record_event("plan")
         state.arithmetics = state.arithmetics or plan.arithmetics
         state.policy.add_round(plan.late_ranks, plan.hold_round_count)
         self.events.has_commands = bool(plan.commands)
@@ -166,9 +199,10 @@ class RoundAttempt:
         has_backlog = state.step_source.has_backlog(_STALE_ROUNDS)
         if Topic.PLAN in channel.mailbox.arrival_times:
             return
-        self.phase_end_times["take"] = get_time()
+        self.timeline.record_event("take")
         if not self.admission_results and channel.version != state.empty_version:
             self.admission_results = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
+        self.timeline.values["taken_step_count"] = len(self.admission_results)
         identities = encode_identities(list(self.admission_results))
         proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)
         state.late_ranks = None
@@ -182,8 +216,9 @@ class RoundAttempt:
             self.return_steps(
                 step for step, result in self.admission_results.items() if result == AdmissionResult.DEFERRED
             )
-        self.phase_end_times["propose"] = get_time()
+        self.timeline.record_event("admission")
         step_count = await self._compute_steps(state.settings.max_stale_fraction if has_backlog else 0.0)
+        self.timeline.record_event("step_count_final")
         if identities:
             value = msgspec.msgpack.encode(step_count)
             channel.send_message([channel.coordinator_rank], Topic.STEP_COUNT, value=value)
@@ -199,13 +234,14 @@ class RoundAttempt:
         if not (self.computation and self.computation.steps == steps):
             stale_fraction *= not self._parent.is_staged.is_set()
             self.computation = Computation(
-                self._state.trainer, self.channel.version - 1, steps, stale_fraction
+                self._state.trainer, self.channel.version - 1, steps, stale_fraction, self.timeline
             )
         report = self.computation.report
 
         async def truncate_on_request() -> None:
             await self.channel.wait_for_topic(Topic.TRUNCATE)
             report.truncation_flag[0] = 1
+            self.timeline.record_event("truncation")
             await report.is_step_count_final.wait()
 
         await run_until_first(self._track_computation(self.computation), truncate_on_request())
@@ -236,7 +272,7 @@ class RoundAttempt:
         if computation := self.computation:
             work = run_all([send_gradients(computation), computation.get_scores()])
             await self._state.activity.track_operation(work, computation.relative_cost)
-        self.phase_end_times["compute"] = get_time()
+        self.timeline.record_event("gradients_sent")
 
     async def _reduce_tiles(self) -> None:
         state, channel, plan = self._state, self.channel, self.plan
@@ -246,12 +282,14 @@ class RoundAttempt:
         # Starting after the own rank keeps all owners from sending to the same member at once.
         ranks = [*channel.ranks[channel.rank :], *channel.ranks[: channel.rank]]
         remaining_tiles = iter(range(tile_count))
+        received_numbers, reduced_numbers = itertools.count(1), itertools.count(1)
 
         async def receive_complete_tile() -> int:
             while True:
                 message, gradient = await channel.receive_message(Topic.GRADIENT)
                 gradients[message.tile_index][message.sender_rank] = gradient
                 if len(gradients[message.tile_index]) == len(computing_ranks):
+                    self.timeline.record_item("tile_received", next(received_numbers), tile_count)
                     return message.tile_index
 
         async def run_worker(receiving: asyncio.Lock) -> None:
@@ -261,6 +299,7 @@ class RoundAttempt:
                 terms = [gradient for _, gradient in sorted(gradients.pop(index).items())]
                 reduction = state.trainer.reduce_tile(channel.version - 1, index, terms, plan.progress)
                 update = await state.activity.track_operation(reduction)
+                self.timeline.record_item("reduction", next(reduced_numbers), tile_count)
                 channel.send_message(ranks, Topic.UPDATE, index, body=update)
 
         await self._parent.is_staged.wait()  # The parent's updates hold the optimizer state.
@@ -269,7 +308,9 @@ class RoundAttempt:
 
     async def _stage_tiles(self) -> None:
         channel, has_steps = self.channel, any(self.plan.step_counts.values())
-        for index in range(len(self.plan.owners)):
+        tile_count = len(self.plan.owners)
+        for tile_number in range(1, tile_count + 1):
+            index = tile_number - 1
             update: Buffer = b""
             if has_steps:
                 message, update = await channel.receive_message(Topic.UPDATE)
@@ -277,6 +318,7 @@ class RoundAttempt:
             self._state.trainer.stage_update(channel.version, index, update)
             self.updates[index] = update
             self.events.has_update.set()
+            self.timeline.record_item("update_staged", tile_number, tile_count)
             if len(self.updates) % _TILES_PER_YIELD == 0:  # Updates that have arrived are received at once.
                 await asyncio.sleep(0)
         await self._parent.is_staged.wait()
@@ -286,6 +328,7 @@ class RoundAttempt:
         groups, channel = [], self.channel
         if self.computation:
             scores, steps = await self.computation.get_scores(), self.computation.steps
+            self.timeline.values["stale_step_count"] = sum(score.version_lag for score in scores)
             groups = group_steps(
                 self._state.settings.job_id, channel.version - 1, channel.rank, steps, scores
             )

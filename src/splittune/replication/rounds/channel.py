@@ -6,11 +6,18 @@ from splittune.common.buffers import Buffer
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats.peer_messages import RoundMessage, Topic
 from splittune.replication.formats.pool_record import PoolRecord
+from splittune.replication.rounds.timeline import RoundTimeline, RoundTracer
 
 
 class RoundChannel:
     def __init__(
-        self, peers: Peers, record: PoolRecord, version: int, rank: int, coordinator_rank: int
+        self,
+        peers: Peers,
+        record: PoolRecord,
+        version: int,
+        rank: int,
+        coordinator_rank: int,
+        tracer: RoundTracer | None,
     ) -> None:
         """Address the round of record's epoch that produces version."""
         self.version = version
@@ -18,6 +25,15 @@ class RoundChannel:
         self.coordinator_rank = coordinator_rank
         self.ranks = range(len(record.members))
         self.mailbox = peers.get_mailbox(record.epoch, version)
+        self.timeline = RoundTimeline(tracer)
+        self.timeline.arrival_times = self.mailbox.arrival_times
+        self.timeline.values |= {
+            "epoch": record.epoch,
+            "version": version,
+            "member_count": len(record.members),
+            "rank": rank,
+            "coordinator_rank": coordinator_rank,
+        }
         self._peers = peers
         self._record = record
 
@@ -31,6 +47,11 @@ class RoundChannel:
         body: Buffer = b"",
     ) -> None:
         message = RoundMessage(self._record.epoch, self.version, topic, self.rank, tile_index, value)
+        ranks = list(ranks)
+        if self.timeline.tracer:
+            name, size_bytes = topic.name.lower(), len(value) + memoryview(body).nbytes
+            self.timeline.sent_bytes[name] += size_bytes * (len(ranks) - (self.rank in ranks))
+            self.timeline.record_event(f"sent_{name}")
         addresses = (self._record.members[rank].peer_address for rank in ranks)
         # The next forward pass reads the last tiles first, and an update is closer to it than a gradient.
         self._peers.send_message(addresses, message, body, -2 * tile_index - (topic is Topic.UPDATE))

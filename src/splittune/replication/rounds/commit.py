@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_until_first
+from splittune.common.concurrency import run_until_first
 from splittune.common.errors import SplittuneError
 from splittune.protocol.control import Command, RecordRollback, apply_command
 from splittune.replication.context import MemberContext
@@ -65,7 +65,6 @@ class RoundCommit:
 
     def __init__(self, context: MemberContext, channel: RoundChannel, parent_record: PoolRecord) -> None:
         self.manifest_hash: bytes | None = None  # Set as soon as the result is known.
-        self.durable_time: float | None = None  # When this member's disk had the round, if before the commit.
         self._context = context
         self._channel = channel
         self._record = parent_record
@@ -96,6 +95,8 @@ class RoundCommit:
         context.log_writer.submit_round(
             self._entry, record.manifest_hash, blobs, follows_snapshot=is_snapshot_awaited
         )
+        channel.timeline.record_event("log_submitted")
+        channel.timeline.values["logged_bytes"] = sum(memoryview(blob).nbytes for blob in blobs.values())
 
         outcome: asyncio.Future[Vote] = asyncio.get_running_loop().create_future()
         if channel.rank == channel.coordinator_rank:
@@ -172,13 +173,14 @@ class RoundCommit:
         """Run until cancelled. Raises OSError."""
         context, channel = self._context, self._channel
         await context.activity.track_operation(context.log_writer.wait_until_durable(self._entry))
-        self.durable_time = get_time()
+        channel.timeline.record_event("durable")
         channel.send_message([channel.coordinator_rank], Topic.DURABLE, value=msgspec.msgpack.encode(vote))
         await asyncio.Future()
 
     async def _commit_record(self, record: PoolRecord, outcome: asyncio.Future[Vote]) -> None:
         context, channel = self._context, self._channel
         vote = Vote(record.manifest_hash, await self._collect_votes(record.manifest_hash))
+        channel.timeline.record_event("quorum")
         swap = context.view.swap_record(self._record, record.add_snapshot(vote.snapshot_version))
         if not await context.activity.track_operation(swap):
             raise RoundAbortedError("the epoch ended before the commit")

@@ -12,13 +12,19 @@ from splittune.engine.interface import ComputeReport, NonFiniteStepsError, StepS
 from splittune.replication.interface import PendingStep
 from splittune.replication.rounds.commit import RoundAbortedError
 from splittune.replication.rounds.plan import estimate_length_ratio
+from splittune.replication.rounds.timeline import RoundTimeline
 
 
 class Computation:
     """Starts at once, on committed or staged weights. The owner must await `cancel` unless it has ended."""
 
     def __init__(
-        self, trainer: Trainer, scored_version: int, steps: list[PendingStep], stale_fraction: float
+        self,
+        trainer: Trainer,
+        scored_version: int,
+        steps: list[PendingStep],
+        stale_fraction: float,
+        timeline: RoundTimeline,
     ) -> None:
         """Up to stale_fraction of the tokens may be scored at the version before scored_version."""
         self.scored_version = scored_version
@@ -28,7 +34,7 @@ class Computation:
         # One thread computes a note, and no truncation shortens it.
         self.relative_cost = estimate_length_ratio(max(step.payload.token_count for step in steps)) ** 2
         self._steps = steps
-        self._tile_count = len(trainer.tile_sizes)
+        tile_count = self._tile_count = len(trainer.tile_sizes)
         gradients = self._gradients = list[tuple[int, Buffer]]()
         has_new_gradient = self._has_new_gradient = asyncio.Event()
 
@@ -36,13 +42,16 @@ class Computation:
         def store_gradient(tile_index: int, gradient: Buffer) -> None:
             gradients.append((tile_index, gradient))
             has_new_gradient.set()
+            timeline.record_item("gradient_emitted", len(gradients), tile_count)
 
+        timeline.record_event("compute_start")
         payloads = [step.payload for step in steps]
         self._task = asyncio.create_task(
             trainer.compute_steps(scored_version, payloads, store_gradient, self.report)
         )
         report = self.report
         self._task.add_done_callback(lambda _: report.is_step_count_final.set())
+        self._task.add_done_callback(lambda _: timeline.record_event("compute_end"))
 
     @property
     def steps(self) -> list[PendingStep]:

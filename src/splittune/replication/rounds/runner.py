@@ -28,10 +28,10 @@ from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
 from splittune.replication.rounds.plan import AdmissionResult
 from splittune.replication.rounds.stragglers import EXTENDED_HOLD_ROUND_COUNT, Demotion, DemotionPolicy
+from splittune.replication.rounds.timeline import RoundTracer
 
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
 _MAX_PROPOSED_COMMAND_COUNT = 128  # Every member applies a round's commands on its event loop.
-_PHASES = "propose", "compute", "reduce", "persist", "commit", "apply"
 _ADMISSION_OUTCOMES: dict[int | None, RefusalCause | Rejection] = {
     AdmissionResult.PAUSED: RefusalCause.PAUSED,
     AdmissionResult.FINISHED: RefusalCause.FINISHED,
@@ -63,6 +63,7 @@ class EpochRunner:
         self.aborted_round_count = 0
         self.logged_epoch = 0  # See `Heartbeat.logged_epoch`.
         self.policy: DemotionPolicy | None = None  # Of the running epoch.
+        self.tracer: RoundTracer | None = None
         self._context = context
         self._transfer = transfer
         self._is_loading = self._is_suspended = False
@@ -175,6 +176,8 @@ class EpochRunner:
         self._context.step_source.record_abort()
         while self._rounds:
             attempt = self._rounds.pop().attempt
+            attempt.timeline.record_event("abort")
+            attempt.finish_trace()
             attempt.return_steps(step for step in attempt.admission_results if step not in kept_steps)
             self._withdraw_commands(attempt.channel.version)
 
@@ -193,7 +196,9 @@ class EpochRunner:
         max_round_count = get_max_open_round_count(sum(context.replica.trainer.tile_sizes))
         while True:
             version += 1
-            channel = RoundChannel(context.peers, record, version, rank, state.policy.coordinator_rank)
+            channel = RoundChannel(
+                context.peers, record, version, rank, state.policy.coordinator_rank, self.tracer
+            )
             # An epoch's first round restores the copy count, so it does not wait for steps.
             if version > record.version + 1:
                 await run_until_first(
@@ -273,7 +278,7 @@ class EpochRunner:
             )
         finally:
             await cancel_tasks([result])
-        attempt.phase_end_times["commit"] = get_time()
+        attempt.timeline.record_event("commit")
         if self.policy:
             self.policy.extend_hold(attempt.channel.mailbox.arrival_times, get_time())
         return record
@@ -296,6 +301,8 @@ class EpochRunner:
         resolve_step_outcomes = partial(self._resolve_step_outcomes, open_round)
         commit = context.replica.commit_round(attempt.channel.version, attempt.updates, resolve_step_outcomes)
         await context.activity.track_operation(commit)
+        attempt.timeline.record_event("applied")
+        attempt.finish_trace()
         self._rounds.popleft()
         context.peers.discard_mailboxes_before(open_round.epoch, attempt.channel.version + 1)
         context.signal.notify()
@@ -318,16 +325,12 @@ class EpochRunner:
         for future, pending in self._commands.items():
             if pending.version == version and not future.done():
                 future.set_result(version)
+        attempt.timeline.record_event("acks")
         context.step_source.record_round(self._build_report(open_round, records))
 
     def _build_report(self, open_round: _OpenRound, records: StepRecords) -> RoundReport:
         attempt = open_round.attempt
-        computation, durable_time = attempt.computation, open_round.commit and open_round.commit.durable_time
-        end_times = attempt.phase_end_times | {"persist": durable_time or 0.0, "apply": get_time()}
-        phase_seconds, start_time = {}, end_times["take"]
-        for phase in _PHASES:
-            phase_seconds[phase] = max(0.0, end_times.get(phase, 0.0) - start_time)
-            start_time += phase_seconds[phase]
+        computation = attempt.computation
         steps = computation.steps if computation else []
         return RoundReport(
             version=attempt.channel.version,
@@ -336,7 +339,7 @@ class EpochRunner:
             local_token_count=sum(step.payload.token_count for step in steps),
             is_size_limited=attempt.plan.is_size_limited and not self._context.replica.ledger.is_finished,
             compute_seconds=computation.report.busy_seconds if computation else 0.0,
-            phase_seconds=phase_seconds,
+            phase_seconds=attempt.timeline.compute_phase_seconds(),
             is_truncated=bool(computation and computation.report.dropped_step_count),
             is_demoted=bool(
                 self.policy and attempt.channel.rank in self.policy.get_ranks_with(Demotion.NO_STEPS)
