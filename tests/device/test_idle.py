@@ -2,12 +2,13 @@
 
 import threading
 
+import msgspec
 import pytest
 
 from splittune.device import Device, FrontRuntime, RejectedError
-from splittune.protocol.messages import RefusalCause
+from splittune.protocol.messages import Refusal, RefusalCause
 from tests.device.conftest import NOTES
-from tests.device.fake_pool import drop_request, refuse_request
+from tests.device.fake_pool import drop_request
 from tests.device.test_recovery import find_file, flip_middle_bit
 from tests.support.jobs import copy_tiny_job
 
@@ -24,16 +25,20 @@ def test_idle_device_notices_divergence(pool, open_device):
         assert device.compute_digest() == pool.compute_expected_digest()
 
 
-def test_device_shows_its_ticket_before_it_adopts_a_shorter_list(pool, open_device):
+def test_device_shows_its_ticket_before_it_adopts_a_shorter_list(pool, open_device, monkeypatch):
     with open_device(reset_on_divergence=True) as device:
         device.train(5)
         lost_acks = [pool.acks.pop(3), pool.acks.pop()]
 
-        def stop_and_recover(execute):
+        def stop_and_recover(body):
+            monkeypatch.undo()
+            ticket = msgspec.msgpack.decode(body)["last_ticket"]
+            if not ticket or msgspec.msgpack.decode(ticket)["sequence"] <= len(pool.acks) + 1:
+                return pool._handle_history(body)
             pool.acks.extend(lost_acks)
-            return refuse_request(RefusalCause.UNAVAILABLE)(execute)
+            return Refusal(cause=RefusalCause.PAUSED, retry_after_seconds=0.0)
 
-        pool.faults["begin"].append(stop_and_recover)
+        monkeypatch.setattr(pool, "_handle_history", stop_and_recover)
         assert device.synchronize() == 5
 
 
