@@ -71,8 +71,9 @@ def test_no_note_is_skipped_or_repeated(deployment):
         encodings, token_count, _ = results[device_id]
         assert (encodings[1], encodings[-1]) == ("int8", "float16")
         assert token_count == expected_token_count
-    # Both releases continue in a directory with front-int8.onnx, which the pool no longer offers.
+    # Both releases continue in a directory with front-int8.onnx.
     assert any((directory / "kept").rglob("front-int8.onnx"))
-    deployment.run_device(deployment.released, "kept", 1)
+    command = [*deployment.released, *deployment.build_device_arguments("kept", "--steps=1")]
+    for _ in range(2):  # The first run saves the new pool's description of the job.
+        assert "differs" not in subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert deployment.run_device(CURRENT, "lost", 0)["front_digest"] == results["lost"][2]
-    assert not any((directory / "upgraded").rglob("front-int8.onnx"))

@@ -49,6 +49,9 @@ GRAPH_FILE_NAME = "front.onnx"
 WEIGHTS_FILE_NAME = "front.safetensors"
 EMBEDDING_FILE_NAME = "embedding.npy"
 TOKENIZER_FILE_NAME = "tokenizer.json"
+# Only in jobs of releases 0.3.0 and 0.3.1. Their devices never run it, but consider their bundle outdated if
+# they hold it and the pool does not list it.
+LEGACY_GRAPH_FILE_NAME = "front-int8.onnx"
 BUNDLE_FILE_NAMES = (
     MANIFEST_FILE_NAME,
     GRAPH_FILE_NAME,

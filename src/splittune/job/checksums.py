@@ -18,7 +18,6 @@ from splittune.job.settings import JobDirectory
 from splittune.protocol.access import ACCESS_RULES_FILE_NAME, read_access_rules
 
 _FILE_NAME = "checksums.json"
-_UNUSED_FILE_NAME = "front-int8.onnx"  # The checksums of release 0.3.1 list it. Nothing reads it.
 REMEDY = "restore it from another copy of the job"
 
 
@@ -61,7 +60,7 @@ def verify_job_files(job: JobDirectory) -> None:
     )
     checksums = _read_checksums(job.path / _FILE_NAME)
     for path in (job.path / name for name in checksums):
-        if not path.exists() and path.name != _UNUSED_FILE_NAME:
+        if not path.exists() and path.name != bundle.LEGACY_GRAPH_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
     for name, path in _list_files(job).items():
         _verify_checksum(path, checksums.get(name))

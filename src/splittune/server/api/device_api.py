@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 from splittune.common.checked_file import CheckedFile
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
-from splittune.job.bundle import BUNDLE_FILE_NAMES
+from splittune.job.bundle import BUNDLE_FILE_NAMES, LEGACY_GRAPH_FILE_NAME
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
@@ -46,7 +46,8 @@ class DeviceApi:
     def __init__(self, services: Services) -> None:
         self._services = services
         directory = services.job.bundle_directory
-        self._bundle_files = {name: CheckedFile(directory / name) for name in BUNDLE_FILE_NAMES}
+        paths = [*(directory / name for name in BUNDLE_FILE_NAMES), *directory.glob(LEGACY_GRAPH_FILE_NAME)]
+        self._bundle_files = {path.name: CheckedFile(path) for path in paths}
         self._validator = PayloadValidator(services.settings)
         self._history_readers: set[int] = set()
         self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
