@@ -175,6 +175,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
 - [1420 Deleting the int8 front and int8 uploads](1420-deleting-int8-uploads.md)
 - [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md)
+- [1442 Telling an incomplete file from a trim](1442-telling-an-incomplete-file-from-a-trim.md)
 
 ## Models, notes and exports
 
@@ -241,3 +242,4 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0461 The final audit of release 0.3.0](0461-final-audit-of-release-0-3-0.md)
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
+- [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)

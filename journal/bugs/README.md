@@ -376,3 +376,8 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1346 A text that recurred after a trim was skipped](1346-a-recurring-text-was-skipped.md)
 - [1347 Added notes vanished at a restart](1347-added-notes-vanished-at-a-restart.md)
 - [1456 Rows with omitted fields were refused, and three exports were misread](1456-rows-with-omitted-fields-were-refused.md)
+- [1441 A replacement repeated passes that had no keys in the pool](1441-a-replacement-repeated-passes-without-keys.md)
+- [1443 A damaged removal log skipped a note](1443-a-damaged-removal-log-skipped-a-note.md)
+- [1444 Released devices considered their bundle outdated](1444-released-devices-considered-their-bundle-outdated.md)
+- [1445 Note keys confirm guesses to the holder of a server's disk or a backup](1445-note-keys-confirm-guesses.md)
+- [1446 Each forked device imported `numpy.ma`](1446-each-forked-device-imported-numpy-ma.md)

@@ -109,3 +109,16 @@ def test_damaged_store_is_an_error_and_stays_unchanged(tmp_path):
     with pytest.raises(SplittuneError, match=str(path)):
         NoteStore(path, sync_writes=True).add_notes(["a"], None)
     assert path.read_bytes() == b"x" * 5000
+
+
+def test_indexing_imports_no_module():
+    """Each forked device of a fleet would have its own copy."""
+    script = """
+import sys
+from splittune.device.passes.note_index import NoteIndex
+
+names = set(sys.modules)
+NoteIndex(["a", "a"], None, 256, None).add_new_texts()
+print(*set(sys.modules) - names)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script]).split() == []

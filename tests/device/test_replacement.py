@@ -151,6 +151,21 @@ def test_pool_without_a_note_secret_gets_no_keys(pool, open_device):
     assert {payload.note_keys for payload in pool.payloads} == {b""}
 
 
+def test_passes_on_a_pool_without_note_keys_are_uploaded_once_after_its_upgrade(pool, open_device):
+    old_notes, new_notes = [str(index) for index in range(300)], NEW_NOTES
+    note_secret, pool.grant_fields["note_secret"] = pool.grant_fields["note_secret"], b""
+    with open_device(notes=old_notes, sync_writes=False) as device:
+        device.train(1000)
+    pool.grant_fields["note_secret"] = note_secret
+    for directory_name, step_count in (("state", 2), ("state", 2), ("replacement", 1000)):
+        with open_device(directory_name, new_notes + old_notes) as device:
+            device.train(step_count)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(old_notes + new_notes)}
+    key_count = sum(len(payload.note_keys) for payload in pool.payloads) // 8
+    assert key_count == len(old_notes) + PASS_COUNT * len(new_notes)
+
+
 def test_new_note_that_equals_a_trimmed_one_gets_its_passes(open_device):
     for notes in (["torn label", "bin empty"], ["bin empty"]):
         with open_device(notes=notes) as device:

@@ -23,6 +23,7 @@ class AckRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     scalar: float
     note_keys: tuple[int, ...]  # Unmasked; see `PassCounts`. Empty if they are unknown.
     pass_marker: bytes = b""  # Of a step that a release before 0.4.0 took; see `passes.legacy`.
+    is_local: bool = False  # The pool's history lacks note_keys.
 
 
 def read_records(path: Path, size_bytes: int = -1) -> Iterator[AckRecord]:

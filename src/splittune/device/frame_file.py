@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 class FrameFile:
     def __init__(self, path: Path, retained_bodies: Iterator[bytes], *, sync_writes: bool) -> None:
         """Open or create path, and drop all that follows retained_bodies, a prefix of `read_frames`."""
-        self._path = path
+        self.path = path
         self._sync_writes = sync_writes
         self.size_bytes = sum(_FRAME_PREFIX.size + len(body) for body in retained_bodies)
         with path.open("ab") as file:
@@ -36,15 +36,15 @@ class FrameFile:
     def append_frames(self, values: Sequence[object]) -> None:
         """Append one frame for each value. With sync_writes, they are durable on return."""
         content = b"".join(_encode_frame(msgspec.msgpack.encode(value)) for value in values)
-        with self._path.open("r+b") as file:
+        with self.path.open("r+b") as file:
             file.seek(self.size_bytes)  # Overwrites what a failed append left.
             file.write(content)
             file.truncate()
             if self._sync_writes:
                 os.fsync(file.fileno())
         if self._needs_directory_sync:
-            sync_path(self._path.parent)
-            sync_path(self._path.parent.parent)
+            sync_path(self.path.parent)
+            sync_path(self.path.parent.parent)
         self._needs_directory_sync = False
         self.size_bytes += len(content)
 

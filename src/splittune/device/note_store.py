@@ -12,6 +12,7 @@ from splittune.common.durability import sync_path
 from splittune.common.errors import SplittuneError
 
 NOTE_STORE_FORMAT_VERSION = 1
+# It leaves its transaction open, which saves the syncs of a commit.
 _CREATE_SCHEMA = f"""
     PRAGMA auto_vacuum = FULL;
     BEGIN;
@@ -22,7 +23,6 @@ _CREATE_SCHEMA = f"""
         has_explicit_id INTEGER NOT NULL
     );
     PRAGMA user_version = {NOTE_STORE_FORMAT_VERSION};
-    COMMIT;
 """
 
 

@@ -98,6 +98,7 @@ class PartialCompletion:
 
 class _EncodedUpload(NamedTuple):
     step: SentStep
+    note_count: int  # The keys of the step's notes come first in `SentStep.note_keys`.
     ticket_version: int
     payload_hash: bytes
     body: bytes
@@ -324,19 +325,21 @@ class JobSession:
         self.get_state().store_ticket(grant.ticket)
 
     def _prepare_upload(self, grant: Grant, step: ComputedStep) -> _EncodedUpload:
-        payload = step.payload
+        payload, note_keys = step.payload, step.note_keys
         if grant.note_secret:
-            note_keys = mask_note_keys(step.note_keys, grant.note_secret, grant.seed)
-            payload = msgspec.structs.replace(payload, note_keys=note_keys)
+            note_keys += step.local_keys
+            masked_keys = mask_note_keys(note_keys, grant.note_secret, grant.seed)
+            payload = msgspec.structs.replace(payload, note_keys=masked_keys)
         payload_hash = hash_payload(payload)
         self._recorder.record_payload(payload_hash, payload)
-        sent_step = SentStep(payload.token_count, step.note_keys)
+        sent_step = SentStep(payload.token_count, note_keys, is_local=not grant.note_secret)
         self.get_state().record_upload(payload_hash, sent_step)
         self._pending.sent_steps[payload_hash] = sent_step
         # A grant that expires unused would take capacity from other devices.
         requests_next_grant = self._idle_seconds < grant.lifetime_seconds
         request = SubmitRequest(ticket=grant.ticket, payload=payload, requests_next_grant=requests_next_grant)
-        return _EncodedUpload(sent_step, grant.version, payload_hash, msgspec.msgpack.encode(request))
+        body = msgspec.msgpack.encode(request)
+        return _EncodedUpload(sent_step, len(step.note_keys), grant.version, payload_hash, body)
 
     def _submit_upload(self, upload: _EncodedUpload) -> Ack:
         self._recorder.record_event(
@@ -401,8 +404,8 @@ class JobSession:
                 )
             # Only the steps of earlier releases lack keys in the history, and end with a marker.
             marker = b"" if keys else ack.payload_hash[-MAX_PASS_MARKER_SIZE_BYTES:]
-            keys = step.note_keys if step else keys
-            records.append(AckRecord(ack.step_number, seed, ack.scalar, keys, marker))
+            keys, is_local = (step.note_keys, step.is_local) if step else (keys, not keys)
+            records.append(AckRecord(ack.step_number, seed, ack.scalar, keys, marker, is_local))
 
         self._recorder.sync_events()
         self._state = None  # An exception in the next call, KeyboardInterrupt too, can tear the front.
@@ -461,10 +464,10 @@ class JobSession:
     def _exclude_upload(self, upload: _EncodedUpload, error: RejectedError) -> None:
         """Split the step or skip its only note. Raises error if that was the last of too many notes."""
         state, pending = self.get_state(), self._pending
-        is_single_note = len(upload.step.note_keys) == 1
+        is_single_note = upload.note_count == 1
         logger.warning("%s: %s", "Skipping a note" if is_single_note else "Splitting a step", error)
         del pending.sent_steps[upload.payload_hash]
-        state.exclude_segments(upload.step.note_keys)
+        state.exclude_segments(upload.step.note_keys[: upload.note_count])
         if is_single_note:
             mean_step_tokens = self.runtime.manifest.device.mean_step_tokens
             pending.skipped_token_count += min(upload.step.token_count, mean_step_tokens)

@@ -5,6 +5,7 @@ import itertools
 import logging
 import os
 from abc import ABC, abstractmethod
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -23,6 +24,7 @@ from splittune.device.passes.legacy import LegacyPasses
 from splittune.device.passes.note_index import NoteKind
 from splittune.device.passes.packer import NotePacker
 from splittune.device.passes.removals import RemovalLog
+from splittune.device.passes.rewrites import RewriteDetector
 from splittune.device.replay.front import Front, read_header
 from splittune.device.runtime import FrontRuntime
 from splittune.device.upload_log import SentStep, UploadLog
@@ -36,6 +38,7 @@ SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 REMOVAL_LOG_FILE_NAME = "removals.log"
+LISTED_KEYS_FILE_NAME = "listed-segment-keys"
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +58,7 @@ class _SnapshotHeader(msgspec.Struct, frozen=True):
 class ComputedStep(NamedTuple):
     payload: StepPayload
     note_keys: tuple[int, ...] = ()  # Unmasked; see `PassCounts`.
+    local_keys: tuple[int, ...] = ()  # See `NotePacker.select_local_keys`.
 
 
 class DeviceState(ABC):
@@ -151,10 +155,11 @@ class FrontState(DeviceState):
         self._uploads = UploadLog(directory / UPLOAD_LOG_FILE_NAME)
         self._is_packer_intact = True
         self.packer = packer = NotePacker(runtime.tokenizer, manifest.device, (), directory)
-        packer.record_passes(key for record in self._log.read_records() for key in record.note_keys)
+        self._count_passes(self._log.read_records())
         self._removals = RemovalLog(
             directory / REMOVAL_LOG_FILE_NAME, packer, sync_writes=options.sync_writes
         )
+        self._rewrites = RewriteDetector(directory / LISTED_KEYS_FILE_NAME, packer, self._removals)
         self._legacy = LegacyPasses(
             directory, packer, self.step_count, marker_secret, sync_writes=options.sync_writes
         )
@@ -165,9 +170,11 @@ class FrontState(DeviceState):
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
         with self._update_packer() as packer:
             step = packer.pack_step(seed)
+            local_keys = packer.select_local_keys(step) if step else ()
         if step is None:
             return None
-        return ComputedStep(self._runtime.compute_payload(self.front, step, seed, encoding), step.note_keys)
+        payload = self._runtime.compute_payload(self.front, step, seed, encoding)
+        return ComputedStep(payload, step.note_keys, local_keys)
 
     def is_intact(self) -> bool:
         return self.front.is_intact and self._is_packer_intact
@@ -184,6 +191,8 @@ class FrontState(DeviceState):
             return packer.has_notes
 
     def is_waiting_for_notes(self) -> bool:
+        if self._rewrites.is_undecided:
+            return True
         has_notes = self.packer.has_notes
         if self._notes is None or (has_notes and not self._legacy.markers.has_unmatched_marker):
             return False
@@ -211,6 +220,7 @@ class FrontState(DeviceState):
         if self.has_notes():
             with self._update_packer() as packer:
                 packer.pack_step(seed=0)
+                packer.schedule.find_local_keys(limit=0)
         self._runtime.warm_up(self.front)
 
     def exclude_segments(self, note_keys: Iterable[int]) -> None:
@@ -237,7 +247,7 @@ class FrontState(DeviceState):
         super().commit_records(records)
         self._apply_records(records)
         self.front.add_pending_updates()  # Otherwise they add to the latency of the next step.
-        if not self.packer.record_passes(key for record in records for key in record.note_keys):
+        if not self._count_passes(records):
             self._removals.is_outdated = True
         if any(record.pass_marker for record in records):
             self._legacy.markers.add_records(records)
@@ -279,11 +289,21 @@ class FrontState(DeviceState):
         self._legacy.archive_passes(path)
         logger.warning("Moved the ack log to %s", path)
 
+    def _count_passes(self, records: Iterable[AckRecord]) -> bool:
+        """Return `NotePacker.record_passes` of all their keys."""
+        keys = {False: array("Q"), True: array("Q")}
+        for record in records:
+            keys[record.is_local].extend(record.note_keys)
+        results = [self.packer.record_passes(keys[is_local], is_local=is_local) for is_local in keys]
+        return all(results)
+
     def _read_notes(self) -> None:
         texts = self.packer.index.texts if self._notes is None else self._notes.get_texts()
         with self._update_packer() as packer:
             self._removals.is_outdated |= texts is not packer.index.texts
             packer.set_notes(texts)
+            if (notes := self._notes) is not None and notes.file_version:
+                self._rewrites.check_notes(notes.file_version, is_settled=notes.is_settled)
             self._removals.record_duplicates()
             self._legacy.recover_passes(self.step_count)
 

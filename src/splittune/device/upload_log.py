@@ -14,6 +14,7 @@ from splittune.device.frame_file import FrameFile, read_frames
 class SentStep(NamedTuple):
     token_count: int
     note_keys: tuple[int, ...]
+    is_local: bool = True  # The upload lacked note_keys, as all did before release 0.4.0.
 
 
 _decode_upload = msgspec.msgpack.Decoder(tuple[bytes, SentStep]).decode

@@ -53,7 +53,7 @@ class StepPayload(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     unseen_token_count: int = 0  # This many leading tokens belong to notes on their first pass.
     # Devices of release 0.3.1 send this instead of note_keys. It becomes the end of the payload hash.
     pass_marker: bytes = b""
-    # Empty, or 8 opaque bytes for each entry of note_lengths. The pool stores them with the step.
+    # Empty, or opaque 8-byte keys: one for each note, then any others. The pool stores them with the step.
     note_keys: bytes = b""
 
     @property

@@ -14,6 +14,7 @@ from splittune.device.ack_log import AckRecord
 from splittune.device.passes.legacy import MarkerReader
 from tests.device.test_note_source import count_trained_notes
 from tests.device.test_replacement import NEW_NOTES, OLD_NOTES, PASS_COUNT, count_passes
+from tests.device.test_unreadable_files import make_unreadable
 from tests.support.jobs import copy_tiny_job
 from tests.support.release import RELEASED_COMMITS, get_released_launcher, run_command
 
@@ -182,6 +183,36 @@ def test_damaged_recovered_segment_keys_skip_no_pass(pool, open_device, run_rele
     path.write_bytes(bytes(8) + path.read_bytes()[3:])
     del pool.acks[3:], pool.payloads[3:]
     with open_device("replacement", OLD_NOTES, reset_on_divergence=True) as device:
+        device.train(1000)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}
+
+
+@pytest.mark.parametrize("directory_name", ["state", "first-replacement"])
+@pytest.mark.parametrize("notes", [OLD_NOTES[5:] + NEW_NOTES, NEW_NOTES + OLD_NOTES[:4:-1]])
+def test_replacement_counts_released_steps_after_a_trim(
+    pool, open_device, run_released_device, directory_name, notes
+):
+    run_released_device("state", OLD_NOTES, 1000)
+    with open_device(directory_name, OLD_NOTES) as device:
+        device.synchronize()
+    for name, step_count in ((directory_name, 1), ("replacement", 1000)):
+        with open_device(name, notes) as device:
+            device.train(step_count)
+
+    assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES + NEW_NOTES)}
+
+
+@pytest.mark.parametrize("fraction", [0, 0.6])
+def test_unreadable_recovered_passes_are_recovered_again(
+    pool, open_device, run_released_device, tmp_path, monkeypatch, fraction
+):
+    run_released_device("state", OLD_NOTES, 9)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.synchronize()
+    [path] = tmp_path.glob("replacement/*/recovered-passes.log")
+    make_unreadable(monkeypatch, path, int(fraction * path.stat().st_size))
+    with open_device("replacement", OLD_NOTES) as device:
         device.train(1000)
 
     assert count_passes(pool.payloads) == {PASS_COUNT: len(OLD_NOTES)}

@@ -1,5 +1,6 @@
 """A text that recurs after its note was removed is a new note."""
 
+import itertools
 import os
 import random
 from collections import Counter
@@ -13,7 +14,8 @@ from splittune.device.passes.packer import NotePacker
 from splittune.job.device_settings import DeviceSettings
 from tests.device.passes.test_packer import tokenizer  # noqa: F401
 from tests.device.test_note_source import count_trained_notes
-from tests.device.test_replacement import PASS_COUNT
+from tests.device.test_recovery import find_file, zero_file
+from tests.device.test_replacement import NEW_NOTES, OLD_NOTES, PASS_COUNT
 
 
 @pytest.fixture
@@ -48,6 +50,124 @@ def test_note_that_is_missing_during_a_rewrite_repeats_no_pass(open_device, writ
         assert device.train(PASS_COUNT) == PASS_COUNT
         write_notes("new", "torn label", "bin empty")
         assert device.train(1000) == 0
+
+
+def append_lines(path, lines):
+    with path.open("a") as file:
+        file.writelines(f"{line}\n" for line in lines)
+
+
+@pytest.mark.parametrize(
+    ("notes", "boundaries"),
+    [(OLD_NOTES, [0, 40]), (OLD_NOTES, [10, 11, 39, 40]), (OLD_NOTES[30:] + NEW_NOTES, [0, 3, 30])],
+)
+def test_slow_rewrite_in_place_repeats_no_pass(pool, open_device, write_notes, notes, boundaries):
+    with open_device(notes=(path := write_notes(*OLD_NOTES))) as device:
+        device.train(1000)
+        path.write_text("")
+        for start, end in itertools.pairwise([0, *boundaries]):
+            append_lines(path, notes[start:end])
+            device.train(1000)
+    with open_device(notes=path) as device:
+        device.train(1000)
+
+    assert count_trained_notes(pool) == dict.fromkeys(OLD_NOTES + notes, PASS_COUNT)
+
+
+def test_rewrite_that_stalls_within_a_line_repeats_no_pass(pool, open_device, write_notes):
+    with open_device(notes=(path := write_notes(*OLD_NOTES))) as device:
+        device.train(3)
+        content = path.read_text()
+        with path.open("w") as file:
+            for part in (content[:100], content[100:102], content[102:]):
+                file.write(part)
+                file.flush()
+                device.train(1000)
+
+    counts = count_trained_notes(pool)
+    assert {counts[note] for note in OLD_NOTES} == {PASS_COUNT}
+
+
+@pytest.mark.parametrize("directory_name", ["state", "replacement"])
+@pytest.mark.parametrize("boundaries", [[0, 8, 40], [5, 20, 32, 40]])
+def test_file_that_is_completed_after_the_start_repeats_no_pass(
+    pool, open_device, write_notes, directory_name, boundaries
+):
+    with open_device(notes=write_notes(*OLD_NOTES)) as device:
+        device.train(1000)
+    with open_device(directory_name, path := write_notes(*OLD_NOTES[: boundaries[0]])) as device:
+        device.train(1000)
+        for start, end in itertools.pairwise(boundaries):
+            append_lines(path, OLD_NOTES[start:end])
+            device.train(1000)
+
+    assert count_trained_notes(pool) == dict.fromkeys(OLD_NOTES, PASS_COUNT)
+
+
+@pytest.mark.parametrize(
+    ("old_notes", "kept_notes", "batches"),
+    [
+        (OLD_NOTES, OLD_NOTES[20:], [OLD_NOTES[:20]]),
+        (OLD_NOTES, ["other", "another"], [OLD_NOTES]),
+        (OLD_NOTES, [], [OLD_NOTES[::-1]]),
+        (OLD_NOTES, [], [NEW_NOTES, OLD_NOTES]),
+        (OLD_NOTES, [], [[note] for note in OLD_NOTES[:3]]),
+        (["ok"] * 10, [], [["ok"] * 10]),
+    ],
+)
+def test_texts_that_do_not_continue_a_rewrite_are_new(
+    pool, open_device, write_notes, old_notes, kept_notes, batches
+):
+    with open_device(notes=(path := write_notes(*old_notes))) as device:
+        device.train(1000)
+        path.write_text("")
+        for lines in (kept_notes, *batches):
+            append_lines(path, lines)
+            device.train(1000)
+
+    counts = Counter(old_notes) | Counter(kept_notes)
+    counts.update(itertools.chain(*batches))
+    assert count_trained_notes(pool) == {text: count * PASS_COUNT for text, count in counts.items()}
+
+
+def test_one_long_text_does_not_count_as_a_rewrite(open_device, write_notes):
+    with open_device(notes=(path := write_notes("~" * 300))) as device:
+        step_count = device.train(1000)
+        path.write_text("")
+        device.train(1000)
+        append_lines(path, ["~" * 300])
+        assert device.train(1000) == step_count
+
+
+def test_wait_for_a_rewrite_ends_if_the_file_becomes_invalid(open_device, write_notes):
+    with open_device(notes=(path := write_notes("a", "b"))) as device:
+        device.train(1000)
+        path.write_text("")
+        device.train(1000)
+        append_lines(path, ["a"])
+        device.warm_up()
+        path.write_bytes(b"a\n\xff\n")
+        assert device.run_step(timeout_seconds=10).ack
+
+
+def test_damaged_removal_log_skips_no_note(open_device, tmp_path):
+    for notes in (["a", "b", "c"], ["c"]):
+        with open_device(notes=notes) as device:
+            device.train(1000)
+    for name, notes in (("removals.log", ["c", "a"]), ("removals.copy.log", ["c", "a", "b"])):
+        zero_file(find_file(tmp_path, name))
+        with open_device(notes=notes) as device:
+            assert device.train(1000) == PASS_COUNT
+
+
+def test_replacement_knows_of_returned_notes_that_had_no_pass(pool, open_device):
+    for notes, step_count in ((OLD_NOTES, 1000), (["other"], 1000), (OLD_NOTES, 1)):
+        with open_device(notes=notes) as device:
+            device.train(step_count)
+    with open_device("replacement", OLD_NOTES) as device:
+        device.train(1000)
+
+    assert count_trained_notes(pool) == dict.fromkeys(OLD_NOTES, 2 * PASS_COUNT) | {"other": PASS_COUNT}
 
 
 def test_device_without_notes_removes_none(open_device):

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
+import numpy.ma  # `np.unique` would import it in each forked device, for 20 ms and 6 MB (journal/bugs/1446).
 import numpy.typing as npt
 
 Keys = npt.NDArray[np.uint64]
@@ -106,6 +107,11 @@ class KeyCounter:
             size += len(runs[-1])
         self._runs.append(np.concatenate(runs))
         self._runs[-1].sort()
+
+    def discard_keys(self, keys: Keys) -> None:
+        if len(keys):
+            runs = (run[np.isin(run, keys, invert=True)] for run in self._runs)
+            self._runs = [run for run in runs if len(run)]
 
     def iterate_batches(self, omitted_batches: Iterable[Keys] = ()) -> Iterator[Keys]:
         """Yield the keys that omitted_batches lack, each once for every run that has it."""

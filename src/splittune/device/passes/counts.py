@@ -27,19 +27,32 @@ class PassCounts:
         distance = max(_MIN_SEARCH_DISTANCE, _MIN_SEARCH_GENERATIONS * self._generation_size)
         self._search_distance = min(distance, _MAX_SEARCH_DISTANCE)
         self.note_keys = KeyCounter()
+        self._local_keys = KeyCounter()  # Those of note_keys that do not come from the pool's history.
         self.removed_keys = KeyCounter()  # The highest note key of each generation whose note was removed.
+
+    def add_keys(self, note_keys: Keys, *, is_local: bool) -> None:
+        self.note_keys.add_keys(note_keys)
+        if is_local:
+            self._local_keys.add_keys(note_keys)
+
+    def is_in_history(self, note_keys: Keys) -> Flags:
+        return self.note_keys.get_counts(note_keys) > self._local_keys.get_counts(note_keys)
 
     def get_counts(self, segment_keys: Keys, ignores_removal: Flags | None = None) -> tuple[Counts, Keys]:
         """Return the pass count of each segment in its current generation, and its next note key."""
         progress = self.get_progress(segment_keys)
         if len(self.removed_keys):
-            offsets = self._find_highest_offsets(segment_keys)
-            distances = self.removed_keys.find_max_distances(
-                segment_keys + offsets.astype(np.uint64), self._search_distance
-            )
-            is_removed = distances >= 0 if ignores_removal is None else (distances >= 0) & ~ignores_removal
-            progress[is_removed] = self._get_next_generation((offsets + distances)[is_removed])
+            offsets = self.find_removed_offsets(segment_keys)
+            is_removed = offsets >= 0 if ignores_removal is None else (offsets >= 0) & ~ignores_removal
+            progress[is_removed] = self._get_next_generation(offsets[is_removed])
         return progress % self._generation_size, segment_keys + progress.astype(np.uint64) + np.uint64(1)
+
+    def find_removed_offsets(self, segment_keys: Keys) -> Counts:
+        """Return the distance from each segment key to the removed key of its latest generation, or -1."""
+        offsets = self._find_highest_offsets(segment_keys)
+        highest_keys = segment_keys + offsets.astype(np.uint64)
+        distances = self.removed_keys.find_max_distances(highest_keys, self._search_distance)
+        return np.where(distances >= 0, offsets + distances, -1)
 
     def get_progress(self, segment_keys: Keys) -> Counts:
         """Return the distance from each segment key to the note key of its latest pass, or 0."""

@@ -262,7 +262,7 @@ class LegacyPasses:
 
     def _count_passes(self, frames: Iterable[_RecoveredPasses]) -> None:
         for frame in frames:
-            self._packer.counts.note_keys.add_keys(np.frombuffer(frame.note_keys, "<u8"))
+            self._packer.counts.add_keys(np.frombuffer(frame.note_keys, "<u8"), is_local=True)
             self._packer.schedule.clear_queue()
 
 

@@ -19,6 +19,7 @@ from splittune.device.passes.schedule import SegmentSchedule
 from splittune.job.bundle import NoteDelimiters
 from splittune.job.device_settings import DeviceSettings
 
+_MAX_LOCAL_KEYS_PER_STEP = 128  # Every server receives them, also when a whole fleet is upgraded at once.
 _LENGTH_SAMPLE_SIZE = 128
 _CALIBRATION_NOTE_COUNT = 1000
 _CALIBRATION_ITERATION_COUNT = 3
@@ -84,10 +85,11 @@ class NotePacker:
         texts: Iterable[str] = (),
         temporary_directory: Path | None = None,
     ) -> None:
-        self._tokenizer = tokenizer
+        self.tokenizer = tokenizer
         self._settings = settings
         self._temporary_directory = temporary_directory
         self._suspect_keys: set[int] = set()  # Each was in a rejected step with others.
+        self._selected_keys = np.empty(0, np.uint64)  # The last result of `select_local_keys`.
         self.counts = PassCounts(settings.max_passes_per_note)
         self._replace_notes(list(texts))
         self.set_notes(self.index.texts)
@@ -134,10 +136,18 @@ class NotePacker:
             unseen_token_count=unseen_token_count,
         )
 
-    def record_passes(self, note_keys: Iterable[int]) -> bool:
-        """Count the passes of acked steps. Returns whether each was the next pass of a current note."""
+    def select_local_keys(self, step: PackedStep) -> tuple[int, ...]:
+        """Return further keys to upload with step, for progress that the pool's history does not state."""
+        limit = self._settings.max_step_tokens - len(step.note_keys)
+        self._selected_keys = self.schedule.find_local_keys(min(limit, _MAX_LOCAL_KEYS_PER_STEP))
+        return tuple(self._selected_keys.tolist())
+
+    def record_passes(self, note_keys: Iterable[int], *, is_local: bool = False) -> bool:
+        """Count the keys of acked steps. Returns whether each new one was a current note's next pass."""
         keys = np.fromiter(note_keys, np.uint64)
-        self.counts.note_keys.add_keys(keys)
+        self.counts.add_keys(keys, is_local=is_local)
+        if len(self._selected_keys):
+            keys = keys[np.isin(keys, self._selected_keys, invert=True)]
         return self.schedule.advance_segments(keys)
 
     def exclude_segments(self, note_keys: Iterable[int]) -> None:
@@ -150,7 +160,7 @@ class NotePacker:
     def _replace_notes(self, texts: Sequence[str] | TextList) -> None:
         max_token_count = self._settings.max_step_tokens
         self.index = NoteIndex(
-            texts, self._tokenizer.encode_segments, max_token_count, self._temporary_directory
+            texts, self.tokenizer.encode_segments, max_token_count, self._temporary_directory
         )
         self.schedule = SegmentSchedule(self.index, self.counts, max_token_count)
         self._calibrated_count = 0

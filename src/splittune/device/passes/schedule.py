@@ -54,16 +54,32 @@ class SegmentSchedule:
         self._entries: dict[int, QueueEntry] = {}  # The queue, by note key.
         self._last_entry: QueueEntry | None = None  # None if the queue omits no available segment.
         self._scanned_count = 0
+        self._uploaded_count = 0  # The pool's history states the progress of this many leading segments.
 
     def get_next_entries(self) -> list[QueueEntry]:
         """Return the next lookahead_count segments, or all that are available."""
         if len(self._queue) <= self._lookahead_count and self._last_entry is not None:
+            uploaded_count = self._uploaded_count
             self.clear_queue()
+            self._uploaded_count = uploaded_count
         while self._scanned_count < len(self._index):
             end_index = min(self._scanned_count + KeyCounter.BATCH_SIZE, len(self._index))
             self._enqueue_segments(np.arange(self._scanned_count, end_index))
             self._scanned_count = end_index
         return self._queue[: self._lookahead_count]
+
+    def find_local_keys(self, limit: int) -> Keys:
+        """Return up to limit note keys that state a segment's progress, and that the pool's history lacks."""
+        while (start := self._uploaded_count) < len(self._index):
+            indexes = np.arange(start, min(start + _MIN_QUEUE_LENGTH, len(self._index)))
+            keys, _, next_keys = self._count_passes(indexes)
+            latest_keys = next_keys - np.uint64(1)
+            is_local = (latest_keys != keys) & ~self._counts.is_in_history(latest_keys)
+            if is_local.any():
+                self._uploaded_count += int(is_local.argmax())
+                return latest_keys.compress(is_local)[:limit]
+            self._uploaded_count += len(indexes)
+        return np.empty(0, np.uint64)
 
     def advance_segments(self, note_keys: Keys) -> bool:
         """Call once note_keys are counted. Returns whether all were those of queued segments."""
@@ -84,10 +100,14 @@ class SegmentSchedule:
         del self._queue[bisect.bisect_left(self._queue, entry)]
         return entry.segment_index
 
-    def _enqueue_segments(self, indexes: Counts) -> None:
+    def _count_passes(self, indexes: Counts) -> tuple[Keys, Counts, Keys]:
+        """Return the segment key, the pass count and the next note key of each segment."""
         keys = np.frombuffer(self._index.segment_keys, np.uint64)[indexes]
         ignores_removal = np.frombuffer(self._index.kinds, np.uint8)[indexes] != NoteKind.LISTED
-        pass_counts, note_keys = self._counts.get_counts(keys, ignores_removal)
+        return keys, *self._counts.get_counts(keys, ignores_removal)
+
+    def _enqueue_segments(self, indexes: Counts) -> None:
+        keys, pass_counts, note_keys = self._count_passes(indexes)
         is_available = pass_counts < self._counts.max_pass_count
         columns = [
             column[is_available] for column in (compute_priorities(keys, pass_counts), indexes, note_keys)

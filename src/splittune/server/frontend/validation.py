@@ -55,10 +55,11 @@ class PayloadValidator:
                 f"note_lengths must be positive and sum to token_count={token_count}; "
                 f"the sum is {sum(note_lengths)}"
             )
-        if len(payload.note_keys) not in (0, NOTE_KEY_SIZE_BYTES * len(note_lengths)):
+        key_count, remainder = divmod(len(payload.note_keys), NOTE_KEY_SIZE_BYTES)
+        if remainder or 0 < key_count < len(note_lengths) or key_count > self._max_step_tokens:
             raise InvalidInputError(
                 f"note_keys has {len(payload.note_keys)} bytes; expected 0, or {NOTE_KEY_SIZE_BYTES} "
-                f"for each of note_count={len(note_lengths)} notes"
+                f"for each of note_count={len(note_lengths)} to max_step_tokens={self._max_step_tokens} keys"
             )
         # Negative labels are large as unsigned integers.
         if max(struct.unpack(f"<{token_count}I", payload.labels)) >= self._vocabulary_size:
