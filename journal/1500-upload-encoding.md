@@ -51,11 +51,27 @@ RMS of 0.0014 in both. Random signs before a rotation changed nothing.
 
 ## Results
 
+`benchmarks/engine/scalar_errors.py` gave these errors for the float32 engine, against float64 on unrounded passes. The choice used only
+seed 4 and SmolLM2.
+
+| Sample | Steps | Float16 | `int14_10` |
+|---|---|---|---|
+| Generated notes, seed 4 | 3,000 | 0.168, 0.0073 | 0.036, 0.0017 |
+| Seed 6 | 3,000 | 0.169, 0.0071 | 0.056, 0.0024 |
+| MaintNorm | 3,000 | 0.038, 0.0052 | 0.008, 0.0014 |
+| Seed 7, after 1,600 training steps | 2,000 | 0.210, 0.0077 | 0.033, 0.0015 |
+| SmolLM2 | 600 | 0.209, 0.0264 | 0.022, 0.0022 |
+
 Microseconds for a step of 32 tokens, with warm caches, on a loaded machine:
 
 | | Float16 | `int14_10` |
 |---|---|---|
 | The device's encoder | 144 | 188 |
+| The front end's validation | 9.9 | 6.7 |
 | The engine's decoder with AVX-512 | 3 to 6 | 4 to 11 |
 | With AVX2 | 4.8 | 3.8 |
 | With SSE2 | 15 | 18 |
+
+A device's `compute_payload` took 16.55 ms instead of 16.24 (1.9% more), over 500 steps that alternated the encodings in one process.
+Four alternating runs of `benchmarks/device/step_cost.py` gave 31.0, 27.3, 29.8 and 29.3 ms before, and 26.0, 29.2, 31.5 and 31.7 after.
+The means differ by 0.9%, but the machine's load makes these runs too noisy to resolve 5%.
