@@ -8,6 +8,7 @@ from splittune.common.errors import SplittuneError
 from splittune.device import DeviceOptions, FrontRuntime
 from splittune.device.replay.front import Front
 from splittune.emulation.fleet.device_worker import Slot
+from splittune.emulation.fleet.load_generator import _PrecomputedState
 from splittune.emulation.fleet.planning import plan_slots
 from splittune.emulation.fleet.settings import FleetSettings
 from splittune.emulation.fleet.workload import DueStep, Workload
@@ -74,3 +75,21 @@ def test_steps_without_notes_are_reported_as_an_error(pool, tmp_path):
     (path := tmp_path / "notes.txt").write_text("only note\n")
     with pytest.raises(SplittuneError, match="2 steps had no note"):
         run_scheduled_steps(pool, tmp_path, 3, notes_path=str(path))
+
+
+def test_load_generator_reads_the_history_only_of_a_device_that_has_run_before(pool, tmp_path):
+    settings = FleetSettings(
+        job_directory=str(pool.job.path),
+        output_directory=str(tmp_path),
+        urls=pool.urls,
+        device_count=1,
+        step_count=1,
+    )
+    runtime = FrontRuntime(pool.job.bundle_directory)
+    [visits] = plan_slots(settings, runtime.manifest.device)
+    for _ in range(2):
+        states = {visits[0].credential.id: _PrecomputedState([])}
+        with contextlib.closing(Slot(settings, runtime, visits, DeviceOptions(), states)) as slot:
+            slot.connect_early()
+
+    assert [name for _, name in pool.requests] == ["job", "job", "history"]

@@ -98,3 +98,11 @@ def test_repeated_and_foreign_reports_are_rejected() -> None:
         summarize_reports([report, report])
     with pytest.raises(InvalidInputError, match="not of one run"):
         summarize_reports([report, foreign])
+
+
+def test_percentiles_count_latencies_that_round_to_the_same_bound() -> None:
+    report = build_report([(20.0, latency) for latency in np.linspace(0.001, 0.002, 100).tolist()])
+
+    [stage] = summarize_reports([report])["stages"]
+
+    assert stage["ack_max_seconds"] == pytest.approx(0.002, abs=1e-4)

@@ -282,10 +282,10 @@ def _find_bucket(seconds: float) -> int:
 
 def _convert_buckets(buckets: Mapping[int, int]) -> dict[float, int]:
     """Return the counts by each bucket's upper bound in seconds."""
-    return {
-        round(float(compute_upper_bounds(bucket, _BUCKETS_PER_DOUBLING)), 4): count
-        for bucket, count in buckets.items()
-    }
+    counts: dict[float, int] = {}
+    for bucket, count in buckets.items():  # Rounding merges the buckets below 5 ms.
+        _increment(counts, round(float(compute_upper_bounds(bucket, _BUCKETS_PER_DOUBLING)), 4), count)
+    return counts
 
 
 def _increment(counts: dict[_Key, int], key: _Key, amount: int = 1) -> None:
