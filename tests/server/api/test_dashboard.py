@@ -11,7 +11,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from splittune.common.credentials import create_client_context, read_credential, write_credential
 from splittune.emulation.pool.local_pool import LocalPool
-from splittune.protocol.control import SetRevoked, SetSiteLimit, SetTokenBudget
+from splittune.protocol.control import NameCheckpoint, SetRevoked, SetSiteLimit, SetTokenBudget
 from tests.support.browser import start_browser
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -98,6 +98,8 @@ def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
     operator.execute_command(SetSiteLimit(site, 0))
     assert retry_refusals(device.begin_step, "paused").cause == "paused"
     operator.execute_command(SetRevoked([device_id]))
+    pinned = operator.pin_checkpoint()
+    operator.execute_command(NameCheckpoint(pinned.version, site))
     device.connection.close()
 
     browser.get(pool.urls[0])
@@ -118,6 +120,8 @@ def test_figures_match_the_status_and_names_stay_text(pool, operator, browser):
         ("warnings", "every site is paused"),
         ("quality", f"{status.sites[0].recent_loss:.3f}"),
         ("loss", "Learning rate"),
+        ("checkpoints", f"{pinned.version} {site} named, pin"),
+        ("checkpoints", f"{status.step_count} 0 3"),
     ):
         wait_for_text(browser, element_id, expected)
     for selector in ("#loss circle", "#scalars circle", "#latency rect", "#staleness rect", "#phases .bar"):

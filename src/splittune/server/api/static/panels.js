@@ -46,6 +46,7 @@ export const PANEL_BUILDERS = {
   outliers: buildOutliers,
   quality: requireTotals(buildQuality),
   sites: requireTotals(buildSites),
+  checkpoints: requireTotals(buildCheckpoints),
 };
 
 function requireTotals(buildPanel) {
@@ -91,7 +92,8 @@ function buildSummary(status) {
   };
   const spentCount = status.token_count - status.generated_token_count;
   const progress = spentCount / status.token_budget;
-  const pinned = status.pinned_checkpoint ? `, pinned ${formatNumber(status.pinned_checkpoint.version)}` : "";
+  const pin = status.checkpoints.find(({ is_pinned }) => is_pinned);
+  const pinned = pin ? `, pinned ${formatNumber(pin.version)}` : "";
   const tokens = `${formatCompact(spentCount)} of ${formatCompact(status.token_budget)} tokens`;
   const rates = `${formatNumber(status.tokens_per_second)} tokens/s, ${formatCompact(status.rounds_per_second)} rounds/s`;
   const copies = `${formatNumber(status.copy_count)} ${status.copy_count === 1 ? "copy" : "copies"} of the last round`;
@@ -240,6 +242,21 @@ function buildSites({ sites }) {
     "Ack p99": ({ recent }) => formatStatistic(recent.ack_seconds, "p99", formatSeconds),
     "Staleness p99": ({ recent }) => formatStatistic(recent.staleness_versions, "p99"),
     "Staleness max": ({ recent }) => formatStatistic(recent.staleness_versions, "max"),
+  });
+  return [table];
+}
+
+function buildCheckpoints({ checkpoints, step_count: stepCount }) {
+  if (checkpoints.length === 0) return [createPlaceholder("No checkpoint yet")];
+  const formatTime = (unixTime) => new Date(1000 * unixTime).toISOString().slice(0, 16).replace("T", " ");
+  const table = createTable(checkpoints.toReversed(), {
+    Version: ({ version, name }) => createElement("span", "", formatNumber(version), createElement("small", "", name && ` ${name}`)),
+    "Kept as": ({ generation, name, is_pinned }) =>
+      [generation != null && "generation", name && "named", is_pinned && "pin"].filter(Boolean).join(", "),
+    "Saved (UTC)": ({ unix_time }) => (unix_time == null ? "–" : formatTime(unix_time)),
+    Steps: ({ step_count }) => formatNumber(step_count),
+    "Steps since": ({ step_count }) => formatNumber(step_count == null ? null : stepCount - step_count),
+    Copies: ({ holder_ids }) => (holder_ids.length ? formatNumber(holder_ids.length) : createBadge("unavailable")),
   });
   return [table];
 }
