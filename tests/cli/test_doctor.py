@@ -48,6 +48,17 @@ def test_healthy_machine_passes_and_keeps_no_data(tmp_path, etcd, run_doctor):
     assert "kvs" not in etcd.post_request(0, "/v3/kv/range", {"key": "AA==", "range_end": "AA=="})
 
 
+def test_missing_signing_key_is_an_error_only_after_its_first_use(secrets, run_doctor):
+    secrets.signing_key_path.unlink()
+    secrets.operator_credential_path.unlink()  # As on a server.
+    assert run_doctor() == (1, {"job"})
+
+    secrets.monitor_credential_path.unlink()  # As `prepare` leaves a job.
+
+    exit_code, names = run_doctor(severity="warning")
+    assert exit_code == 0 and "job" in names and not secrets.signing_key_path.exists()
+
+
 def test_every_error_is_reported_in_one_run(etcd, secrets, run_doctor, monkeypatch):
     etcd.kill_all_members()
     shutil.copy(etcd.certificate_path, secrets.server_certificate_path)

@@ -54,6 +54,8 @@ from splittune.common.signing import SIGNING_KEY_SIZE_BYTES, Identity, InvalidTo
 
 # Percent-encoding triples a byte at most, so an id always fits in a 255-byte file name.
 MAX_NAME_SIZE_BYTES = 80
+# For `shutil.copytree`. Any concurrent operator command replaces these files; see `SeenPositions`.
+ignore_transient_files = shutil.ignore_patterns("*.positions", ".*.tmp")
 _VERIFICATION_ERRORS = InvalidSignature, InvalidTokenError, UnsupportedAlgorithm, x509.InvalidVersion
 
 
@@ -108,12 +110,17 @@ class SecretsDirectory:
     def signer(self) -> Signer:
         return Signer(self._read_signing_key().key)
 
+    def is_signing_key_pending(self) -> bool:
+        """Return whether no file shows that the key has been generated, as after `prepare`."""
+        paths = self.signing_key_path, self.operator_credential_path, self.monitor_credential_path
+        return not any(path.exists() for path in (*paths, self.enrolled_devices_path))
+
     def initialize_signing_key(self) -> None:
         """Generate the key and the operator's and monitor's credentials, unless that has happened."""
         with lock_directory(self.path):
             if self.monitor_credential_path.exists() or self.enrolled_devices_path.exists():
                 return  # A missing key is then an error, since a new one would invalidate the credentials.
-            if not (self.signing_key_path.exists() or self.operator_credential_path.exists()):
+            if self.is_signing_key_pending():
                 self._write_signing_key(
                     _SigningKeyFile(format_version=1, key=os.urandom(SIGNING_KEY_SIZE_BYTES))
                 )

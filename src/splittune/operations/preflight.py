@@ -65,11 +65,17 @@ def run_check(name: str, check: Callable[[], Finding]) -> CheckResult:
 
 def check_job(job: JobDirectory) -> Finding:
     secrets = SecretsDirectory(job.secrets_directory)
-    secrets.verify_files()
+    if not (is_key_pending := secrets.is_signing_key_pending()):
+        secrets.verify_files()
     secrets.create_peer_contexts()
     verify_job_files(job)
     verify_access_rules(job)
     verify_front_graph(job)
+    if is_key_pending:
+        return (
+            Severity.WARNING,
+            "it has no signing key yet, so a server needs a copy from after `create-pool`",
+        )
     if all(path.stat().st_mode & stat.S_IRWXO for path in (secrets.path, secrets.signing_key_path)):
         return (
             Severity.ERROR,
