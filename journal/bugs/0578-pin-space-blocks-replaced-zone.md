@@ -1,5 +1,7 @@
 # The pin's space check kept a replaced zone out
 
+[1486](1486-a-checkpoint-without-space-stopped-training.md) has replaced this fix.
+
 **Found by.** An independent, model-labelled test of the fix in [0574](0574-pin-takes-the-space-of-the-log.md), which had caused it.
 
 **Symptom.** Servers with 29 MB free refused a pin of 0.7 MB, and stayed in `copying_history`.

@@ -172,6 +172,7 @@ class WarningKind(StrEnum):
     POLICY_UNMET = "policy_unmet"
     LOW_COPY_COUNT = "low_copy_count"
     LOW_HISTORY_COPY_COUNT = "low_history_copy_count"
+    LOW_CHECKPOINT_COPY_COUNT = "low_checkpoint_copy_count"
     MISSING_HISTORY = "missing_history"
     MISSING_CHECKPOINT = "missing_checkpoint"
     OVERDUE_CHECKPOINT = "overdue_checkpoint"

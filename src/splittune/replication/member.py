@@ -215,6 +215,10 @@ class Member:
         """Register a fast call for the checkpoints with a durable local copy. Joining can depend on them."""
         self._supervisor.list_checkpoint_versions = list_versions
 
+    def set_checkpoint_space(self, has_space: bool) -> None:
+        """Without the disk space for its copies of the checkpoints, this member joins without them."""
+        self._supervisor.has_checkpoint_space = has_space
+
     def get_checkpoint_copies(self) -> CheckpointCopies:
         heartbeats = [*self._context.peers.get_heartbeats().values(), self._supervisor.build_heartbeat()]
         return CheckpointCopies(heartbeats, self._context.info.member_id)

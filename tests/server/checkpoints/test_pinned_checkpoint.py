@@ -121,9 +121,9 @@ def test_peer_with_an_empty_copy_is_asked_to_repair_it(tmp_path):
 
 @pytest.mark.parametrize(
     ("is_committed", "free_bytes", "is_copied"),
-    [(False, 700, True), (False, 699, False), (True, 150, True), (True, 149, False)],
+    [(False, 700, True), (False, 699, False), (True, 700, True), (True, 699, False)],
 )
-def test_only_a_new_pin_must_leave_the_log_the_space_to_reach_its_bound(
+def test_copy_must_leave_the_log_the_space_to_reach_its_bound(
     tmp_path, monkeypatch, is_committed, free_bytes, is_copied
 ):
     content = bytes(100)

@@ -11,7 +11,7 @@ from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.membership import history_handover
 from splittune.replication.recovery.history_repair import HistoryRepair
-from tests.simulation.harness import Simulation
+from tests.simulation.harness import DiskImage, Simulation
 from tests.simulation.history.test_history_shares import (
     SEGMENT_RECORD_COUNT,
     count_sealed_segments,
@@ -183,6 +183,23 @@ def test_servers_that_stop_together_do_not_count_each_others_pinned_checkpoint(m
         assert all(process.is_alive for process in processes[:stopped_count])
         holder_names += simulation.names[stopped_count:]
         assert await stop_servers(simulation, simulation.names[:stopped_count]) < 3
+
+
+def test_joiner_waits_for_no_checkpoint_copy_in_a_zone_that_it_cannot_reach():
+    simulation = Simulation(92, server_count=3)
+
+    @run_after_warm_up(simulation)
+    async def add_servers():
+        for process in simulation.processes.values():
+            process.member.set_checkpoint_probe(lambda: frozenset([1]))
+        simulation.cut_links.update([("s3", "s4"), ("s4", "s3")])
+        simulation.zones |= {"s3": "zone1", "s4": "zone0"}
+        for name in ("s3", "s4"):
+            simulation.disks[name] = DiskImage()
+            simulation.start_server(name)
+        await simulation.wait_until(lambda: simulation.processes["s4"].member.is_serving, 20)
+        assert simulation.processes["s3"].member.get_status().state == "copying_history"
+        simulation.kill_process("s3")
 
 
 @pytest.mark.parametrize("last_copy", ["history", "checkpoint"])

@@ -50,7 +50,7 @@ def inject_network_faults(injector: Injector) -> None:
         is_blocked = injector.faults.blocked_copy == "step history" and isinstance(query, FetchHistory)
         return None if is_blocked else await original(peers, peer, query)
 
-    @wrap_function(CheckpointStore, "_download_file")
+    @wrap_function(CheckpointStore, "_download_from_peer")
     async def download_file(original, *arguments):
         if injector.faults.blocked_copy == "pinned checkpoint":
             raise ConnectionError("injected failure")

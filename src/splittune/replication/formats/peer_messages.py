@@ -27,7 +27,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     missing_data: str = ""  # Describes committed data that the sender needs and cannot reach.
     logged_epoch: int = 0  # The last epoch, from 1, in which the sender's process has logged a round.
     load_report: bytes = b""
-    must_copy_history: bool = False  # See `HistoryRepair.must_copy`.
+    must_copy_history: bool = False  # Or a checkpoint, before it joins. See `HistoryRepair.must_copy`.
     checkpoint_versions: frozenset[int] = frozenset()  # Of its durable copies of the catalog's checkpoints.
     log_coverage: LogCoverage = LogCoverage()
     has_intact_log: bool = False

@@ -24,6 +24,18 @@ class CheckpointCopies:
     def lacks_copies(self, version: int) -> bool:
         return not is_durable(self._list_copy_zones(version), self._policy)
 
+    def is_copy_needed_to_join(self) -> bool:
+        """Return whether member_id lacks an available checkpoint that has too few copies (journal/0218)."""
+        return any(
+            self.lacks_copies(version) and self._member_id not in self.list_holder_ids(version)
+            for version in {
+                version
+                for server in self._servers
+                if server.is_eligible and self._member_id in server.reachable_member_ids
+                for version in server.checkpoint_versions
+            }
+        )
+
     def get_copy_priority(self, version: int) -> int | None:
         """Return 0 if member_id should copy version, and n if it is the n-th substitute for those servers.
 

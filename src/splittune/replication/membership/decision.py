@@ -17,7 +17,6 @@ from splittune.protocol.durability import DurabilityPolicy, get_attainable_polic
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import MemberInfo
-from splittune.replication.membership.checkpoint_copies import CheckpointCopies
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,16 +50,6 @@ class Observation:
 
     def meets_policy(self, member_ids: Collection[str]) -> bool:
         return is_durable((self.heartbeats[key].info.zone for key in member_ids), self.policy)
-
-    def must_copy_history(self, joiner_id: str) -> bool:
-        """Return whether joiner_id lacks history or a checkpoint with too few copies (journal/0218)."""
-        joiner, copies = self.heartbeats[joiner_id], CheckpointCopies(self.heartbeats.values(), joiner_id)
-        return joiner.must_copy_history or any(
-            copies.lacks_copies(version)
-            for key, peer in self.heartbeats.items()
-            if peer.is_eligible and self.are_connected(joiner_id, key)
-            for version in peer.checkpoint_versions - joiner.checkpoint_versions
-        )
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -186,7 +175,7 @@ def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: l
             and not heartbeat.is_leaving
             and not (heartbeat.is_backing_off and _can_run_without(observation, member_ids, key))
             and all(observation.can_exchange_tiles(key, other) for other in member_ids)
-            and not observation.must_copy_history(key)
+            and not heartbeat.must_copy_history
         ):
             member_ids.append(key)
     return member_ids

@@ -14,6 +14,7 @@ from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
+from splittune.replication.membership.checkpoint_copies import CheckpointCopies
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
 from splittune.replication.membership.lifecycle import Lifecycle
 from splittune.replication.membership.policy import describe_unmet_policy
@@ -38,6 +39,7 @@ class Supervisor:
         self.unavailable_reason = "starting"  # Empty while this member may accept steps.
         self.is_copying_history = False  # Only that keeps this member from joining.
         self.list_checkpoint_versions: Callable[[], frozenset[int]] = frozenset
+        self.has_checkpoint_space = True
         self.history_repair = HistoryRepair(context, self._can_survey_history)
         self._context = context
         self._runner = runner
@@ -48,7 +50,9 @@ class Supervisor:
         self._aborts: set[tuple[str, int | None]] = set()  # Of the last two epochs: (member id, epoch).
 
     def update_availability(self) -> None:
-        self.is_copying_history = self._must_copy_history()
+        self.is_copying_history = (
+            self._is_joining() and self._is_ready() and self.build_heartbeat().must_copy_history
+        )
         if self._is_ready() and not self.is_copying_history:
             self.history_repair.is_replacement = False
         self.unavailable_reason = self._find_unavailable_reason()
@@ -169,7 +173,7 @@ class Supervisor:
         context, state = self._context, self._lifecycle.state
         holds_copies = context.disk.holds_copies
         heartbeats = context.peers.get_heartbeats()
-        return Heartbeat(
+        heartbeat = Heartbeat(
             info=context.info,
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
@@ -194,6 +198,11 @@ class Supervisor:
             ),
             awaited_member_ids=self._runner.list_awaited_member_ids() if self._is_waiting() else frozenset(),
         )
+        # The joiner decides, since only its own view of the copies makes it copy (journal/bugs/1486).
+        if self._is_joining() and self.has_checkpoint_space and not heartbeat.must_copy_history:
+            copies = CheckpointCopies([*heartbeats.values(), heartbeat], context.info.member_id)
+            return replace(heartbeat, must_copy_history=copies.is_copy_needed_to_join())
+        return heartbeat
 
     def _get_heartbeat_interval_seconds(self) -> float:
         """A peer has a shorter timeout while a rolling restart changes that."""
@@ -218,7 +227,7 @@ class Supervisor:
         return self._lifecycle.state.is_caught_up and context.disk.holds_copies and context.view.is_connected
 
     def _is_eligible(self) -> bool:
-        """`Observation.must_copy_history` holds back only servers that are not members."""
+        """`Heartbeat.must_copy_history` holds back only servers that are not members."""
         is_member = self._context.info in self._context.view.record.members
         return self._is_ready() and not (is_member and self.history_repair.is_replacement)
 
@@ -253,11 +262,10 @@ class Supervisor:
         context.peers.probe_links(self._get_heartbeat_interval_seconds())
         return heartbeat
 
-    def _must_copy_history(self) -> bool:
-        context, members = self._context, self._context.view.record.members
-        if (context.info in members and not self.history_repair.is_replacement) or not self._is_ready():
-            return False
-        return self._build_observation().must_copy_history(context.info.member_id)
+    def _is_joining(self) -> bool:
+        return (
+            self._context.info not in self._context.view.record.members or self.history_repair.is_replacement
+        )
 
     def _describe_pending_join(self, min_count: int) -> str:
         """Return why this server, which is caught up, is not a member."""

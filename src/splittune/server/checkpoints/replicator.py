@@ -3,7 +3,7 @@
 A checkpoint cannot be recomputed. It meets the durability policy before the command that adds it commits.
 A server copies one that lacks copies if `CheckpointCopies` selects it, and always copies an operator's pin,
 from which it predicts. It keeps each copy until the catalog drops the checkpoint, and rereads it at
-intervals, so that damage is repaired while other copies are intact.
+intervals, so that damage is repaired while other copies are intact. No copy takes the round log's space.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ from splittune.protocol.durability import is_durable
 from splittune.protocol.messages import WeightKind
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
-from splittune.server.checkpoints.store import CheckpointStore
+from splittune.server.checkpoints.store import CheckpointStore, DiskSpaceError
 from splittune.server.disk_calls import run_disk_call
 from splittune.server.peers import PEER_ERRORS
 
@@ -137,12 +137,15 @@ class CheckpointReplicator:
                 self._scrub_next_file,
                 *(functools.partial(self._repair_file, entry) for entry in reversed(checkpoints)),
             ]
+            has_space = True
             for task in tasks:  # A lost checkpoint must not delay the repair of the others.
                 try:
                     await task()
                 except (PoolUnavailableError, OSError) as error:
                     _logger.warning("%s", error)
                     delay_seconds = min(2 * previous_delay_seconds, self._timeout_seconds)
+                    has_space &= not isinstance(error, DiskSpaceError)
+            self._member.set_checkpoint_space(has_space)
 
     async def _scrub_next_file(self) -> None:
         versions = self._store.list_held_versions()

@@ -35,6 +35,10 @@ _UNCOMMITTED_LIFETIME = 30
 _SPARE_COPY_COUNT = 1  # Of the weights: covers the optimizer state, and the next rounds of the log.
 
 
+class DiskSpaceError(PoolUnavailableError):
+    """The file would take space that the round log needs."""
+
+
 class CheckpointStore:
     def __init__(
         self,
@@ -110,18 +114,30 @@ class CheckpointStore:
             yield path
 
     @contextlib.asynccontextmanager
+    async def export_saved(self, sha256: str) -> AsyncIterator[Path]:
+        """Yield the verified local copy of a checkpoint, or else a temporary one."""
+        await self.discard_corrupt_file(sha256)
+        if (path := self.get_path(sha256)).exists():
+            yield path
+        else:
+            async with self._create_temporary_path() as path:
+                await self._download_file(sha256, path, is_temporary=True)
+                yield path
+
+    @contextlib.asynccontextmanager
     async def add_file(self, path: Path, sha256: str) -> AsyncIterator[None]:
         """Rename an export to a durable copy, which does not expire during the block."""
         self._pending_sha256s.append(sha256)
         try:
             async with self._fetch_lock:
+                await self.check_log_space(0)  # A download may have finished during the export.
                 await self._publish_file(path, sha256)
             yield
         finally:
             self._pending_sha256s.remove(sha256)
 
     async def check_log_space(self, size_bytes: int) -> None:
-        """Raise PoolUnavailableError unless the log can reach its bound after size_bytes more are stored."""
+        """Raise DiskSpaceError unless the log can reach its bound after size_bytes more are stored."""
         max_log_bytes = self._cost.get_log_bytes(max(1, len(self._member.get_status().registered_members)))
 
         def measure_spare_bytes() -> int:
@@ -133,8 +149,8 @@ class CheckpointStore:
 
         await self._create_directory()
         if (missing_bytes := size_bytes - await run_disk_call(self._member, measure_spare_bytes)) > 0:
-            raise PoolUnavailableError(
-                f"{self.directory} has {missing_bytes=} for a new checkpoint beside a full round log"
+            raise DiskSpaceError(
+                f"{self.directory} has {missing_bytes=} for a checkpoint beside a full round log"
             )
 
     def list_held_sha256s(self) -> list[str]:
@@ -196,15 +212,23 @@ class CheckpointStore:
                 await self._publish_file(path, sha256)
             return path
         self._durable_sha256s.discard(sha256)
-        status = self._member.get_status()
-        await self._create_directory()
+        async with self._create_temporary_path() as temporary_path:
+            await self._download_file(sha256, temporary_path, is_temporary=False)
+            await self._publish_file(temporary_path, sha256)
+        return path
+
+    async def _download_file(self, sha256: str, path: Path, *, is_temporary: bool) -> None:
+        """Write an intact copy from any other server to path. Raises PoolUnavailableError."""
         self._check_free_space(kind_count=1)
+        status = self._member.get_status()
         others = [info for info in status.registered_members if info not in status.members]
         reasons = []
         for peer in [*self._shuffle_peers(status.members), *self._shuffle_peers(others)]:
             try:
-                if await self._download_file(peer, sha256):
-                    return path
+                await self._download_from_peer(peer, sha256, path, is_temporary)
+                if await run_disk_call(self._member, hash_file, path) == sha256:
+                    return
+                _logger.warning("member_id=%s has a corrupt copy of sha256=%s", peer.member_id, sha256)
                 # The peer would otherwise count as a holder until its next scrub.
                 await self.request_copy(peer, sha256)
                 reasons.append(f"{peer.member_id}: its copy was corrupt")
@@ -219,29 +243,26 @@ class CheckpointStore:
             _logger.warning(
                 message := f"{self.directory} has {free_bytes=}; a checkpoint has {required_bytes=}"
             )
-            raise PoolUnavailableError(message)
+            raise DiskSpaceError(message)
 
     def _shuffle_peers(self, members: Sequence[MemberInfo]) -> list[MemberInfo]:
         member_id = self._member.get_status().member_id
         peers = [info for info in members if info.member_id != member_id]
         return random.sample(peers, len(peers))
 
-    async def _download_file(self, peer: MemberInfo, sha256: str) -> bool:
+    async def _download_from_peer(
+        self, peer: MemberInfo, sha256: str, path: Path, is_temporary: bool
+    ) -> None:
+        await run_disk_call(self._member, path.write_bytes, b"")
         request = self._peers.send_request("GET", peer, f"{REPLICA_PATH}/{sha256}", self._timeout_seconds)
-        async with request as response, self._create_temporary_path() as path:
+        async with request as response:
             size_bytes = response.content_length or 0
-            if sha256 in self._list_catalog_sha256s():  # Its copies, and a join, precede the log's growth.
+            if is_temporary:
                 self._check_free_space(round(size_bytes / self._reader.weight_bytes))
             else:
                 await self.check_log_space(size_bytes)
-            await run_disk_call(self._member, path.touch)  # An empty copy has no chunk.
             async for chunk in response.content.iter_any():
                 await run_disk_call(self._member, _append_chunk, path, chunk)
-            if await run_disk_call(self._member, hash_file, path) != sha256:
-                _logger.warning("member_id=%s has a corrupt copy of sha256=%s", peer.member_id, sha256)
-                return False
-            await self._publish_file(path, sha256)
-            return True
 
     @contextlib.asynccontextmanager
     async def _create_temporary_path(self) -> AsyncIterator[Path]:

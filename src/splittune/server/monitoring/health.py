@@ -156,6 +156,12 @@ def _find_missing_data(status: PoolStatus) -> Iterator[PoolWarning]:
             f"restored {expected_count} copies"
         )
         yield PoolWarning(WarningKind.LOW_HISTORY_COPY_COUNT, message)
+    if versions := [str(e.version) for e in status.checkpoints if 0 < len(e.holder_ids) < expected_count]:
+        message = (
+            f"the checkpoint of version {', '.join(versions)} has fewer than {expected_count} copies; keep "
+            "every data directory until they are restored, which needs free disk space"
+        )
+        yield PoolWarning(WarningKind.LOW_CHECKPOINT_COPY_COUNT, message)
     if versions := [str(entry.version) for entry in status.checkpoints if not entry.holder_ids]:
         message = (
             f"no running server holds the checkpoint of version {', '.join(versions)}; start a server whose "
