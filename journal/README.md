@@ -235,6 +235,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0214 Deep verification of a pool of mixed CPU types](0214-verifying-mixed-pools.md)
 - [0230 Review of truncation, demotion and the history rules](0230-review-of-slow-members-and-history.md)
 - [0231 A third independent check of the promises](0231-third-independent-check.md)
+- [1485 An independent check of lineages and checkpoints](1485-check-of-lineages-and-checkpoints.md)
 - [0232 A review of the score clipping and the int8 front](0232-review-of-clipping-and-the-int8-front.md)
 - [0400 A review of the rounds and of the last changes before 0.3.0](0400-review-for-release-0-3-0.md)
 - [0401 The audit for release 0.3.0](0401-audit-for-release-0-3-0.md)

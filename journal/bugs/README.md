@@ -87,6 +87,8 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1362 A flipped bit in the saved access rules dropped a revocation](1362-damaged-access-rules.md)
 - [1363 A job without a record hid its successors](1363-a-lost-record-hid-a-successor.md)
 - [1364 A copy of the job created a second pool](1364-a-copy-of-the-job-created-a-second-pool.md)
+- [1487 The test of a backup blocked revocations](1487-the-test-of-a-backup-blocked-revocations.md)
+- [1488 `doctor` failed on a new job](1488-doctor-failed-on-a-new-job.md)
 
 ## Copies, disks and pins
 
@@ -119,6 +121,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0576 A log exceeded its bound by one round](0576-log-exceeds-its-bound.md)
 - [0577 Read-only disks withheld their history](0577-read-only-disks-withhold-history.md)
 - [0578 The pin's space check kept a replaced zone out](0578-pin-space-blocks-replaced-zone.md)
+- [1486 A checkpoint without disk space stopped training](1486-a-checkpoint-without-space-stopped-training.md)
 - [0579 A server deleted the pin in another pool's directory](0579-foreign-directory-loses-pin.md)
 - [0580 Exchanged directories waited for each other's lock](0580-exchanged-directories-deadlock.md)
 - [0581 A recovery could not use the snapshot of a planned stop](0581-recovery-ignores-stop-snapshot.md)

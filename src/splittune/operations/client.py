@@ -138,7 +138,7 @@ class OperatorClient:
                         f"{version.history_id}; stop the servers from before the last restore, recovery or "
                         "change of job"
                     )
-        position = self._seen_positions.read_position(version.job_id) if self._seen_positions else Position()
+        position = self._seen_positions.select_pool(version) if self._seen_positions else Position()
         self._query = msgspec.structs.replace(
             self._query,
             history_id=version.history_id,
@@ -314,7 +314,7 @@ class OperatorClient:
     ) -> _Reply:
         reply = _decode_reply(self._send_request(method, path, body), reply_type)
         if self._seen_positions and isinstance(reply, PoolVersion):
-            self._seen_positions.store_position(reply.job_id, Position(reply.timeline, reply.version))
+            self._seen_positions.store_position(Position(reply.timeline, reply.version))
         return reply
 
     def _send_request(

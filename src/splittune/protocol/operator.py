@@ -80,6 +80,8 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     timeline: int = 0  # See `Position`. Checkpoint files from before release 0.4.0 lack it.
     # Only in the reply to `GET /version`, if the pool has yet to commit a `RecordRollback`.
     has_pending_rollback: bool | msgspec.UnsetType = msgspec.UNSET
+    # Only in the reply to `GET /version?local=true`: whether the pool runs on `--metadata-file`.
+    has_metadata_file: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Checkpoint(PoolVersion, frozen=True, kw_only=True):

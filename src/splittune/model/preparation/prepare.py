@@ -12,7 +12,7 @@ import torch
 
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
-from splittune.common.secrets import SecretsDirectory, create_secrets
+from splittune.common.secrets import SecretsDirectory, create_secrets, ignore_transient_files
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.job import bundle
@@ -94,7 +94,11 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
         if options.previous_job is None:
             create_secrets(staged.secrets_directory, has_signing_key=False)
         else:
-            shutil.copytree(options.previous_job.secrets_directory, staged.secrets_directory)
+            shutil.copytree(
+                options.previous_job.secrets_directory,
+                staged.secrets_directory,
+                ignore=ignore_transient_files,
+            )
             SecretsDirectory(staged.secrets_directory).write_monitor_credential()
         write_access_rules(staging_directory, access_rules)
         source_model.write_export_files(

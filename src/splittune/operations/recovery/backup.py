@@ -24,7 +24,7 @@ import msgspec
 from splittune.common.credentials import Credential
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError, SplittuneError
-from splittune.common.secrets import SecretsDirectory
+from splittune.common.secrets import SecretsDirectory, ignore_transient_files
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.job.checksums import verify_access_rules, verify_job_files
 from splittune.job.settings import JobDirectory
@@ -99,7 +99,7 @@ def create_backup(job: JobDirectory, client: OperatorClient, output_directory: P
         pinned = header.pinned_checkpoint
         missing_step_ranges = _download_history(client, header.step_count, directory, client.timeout_seconds)
         heldout_curve = client.get_status().health.heldout_curve
-        shutil.copytree(job.path, directory / JOB_NAME)
+        shutil.copytree(job.path, directory / JOB_NAME, ignore=ignore_transient_files)
         _verify_job_copy(JobDirectory(directory / JOB_NAME), job, client, client.credential)
         manifest = BackupManifest(
             job_id=header.job_id,

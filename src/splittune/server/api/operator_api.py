@@ -48,6 +48,7 @@ from splittune.protocol.operator import (
 from splittune.protocol.status import PoolStatus
 from splittune.protocol.step_records import build_ack
 from splittune.protocol.stored_steps import MAX_STORED_STEPS_PER_REQUEST
+from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
 from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.replication.member import Member
@@ -155,7 +156,7 @@ async def _check_lineage(query: LineageQuery, member: Member) -> None:
         if get_position() < min_position:
             raise PoolUnavailableError(
                 f"this pool is at {get_position()}, but the client has read {min_position}, so the pool was "
-                "replaced or rolled back. To use it anyway, as after the test of a restore, delete the "
+                "replaced or rolled back. To use it anyway, as after a trial in another etcd, delete the "
                 "`.positions` file beside the credential"
             )
 
@@ -270,7 +271,11 @@ class OperatorApi:
             return await self._send_current_version()
         if not self._services.member.history_id:
             raise PoolUnavailableError("this server has not read the pool's record from the metadata store")
-        return encode_response(self._services.reader.get_local_version(), is_json=True)
+        version = msgspec.structs.replace(
+            self._services.reader.get_local_version(),
+            has_metadata_file=isinstance(self._services.metadata, SqliteMetadataStore),
+        )
+        return encode_response(version, is_json=True)
 
     async def _send_current_version(self) -> web.Response:
         version = await self._services.reader.read_version()
@@ -296,12 +301,18 @@ class OperatorApi:
         pinned = get_pinned_checkpoint(self._services.member.ledger.control)
         if pinned is None:
             raise InvalidInputError("no checkpoint is pinned; pin one with `splittune pin`")
-        return await stream_file(request, await self._services.checkpoints.fetch_verified_file(pinned.sha256))
+        return await self._send_saved_checkpoint(request, pinned.sha256)
 
     async def _get_saved_checkpoint(self, request: web.Request) -> web.StreamResponse:
         await self._services.member.wait_until_current()
         saved = self._services.replicator.get_checkpoint(int(request.match_info["version"]))
-        return await stream_file(request, await self._services.checkpoints.fetch_verified_file(saved.sha256))
+        return await self._send_saved_checkpoint(request, saved.sha256)
+
+    async def _send_saved_checkpoint(self, request: web.Request, sha256: str) -> web.StreamResponse:
+        async with self._exports.enter_export(
+            request, self._services.checkpoints.export_saved(sha256)
+        ) as path:
+            return await stream_file(request, path)
 
     async def _pin_checkpoint(self, request: web.Request) -> web.Response:
         await self._check_no_rollback()
