@@ -34,7 +34,7 @@ PRECISIONS = ["float32", "auto"]
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
-    ("precision", "tolerance", "scalar_tolerance"), [("float32", 2e-5, 1e-4), ("auto", 0.2, 1e-4)]
+    ("precision", "tolerance", "scalar_tolerance"), [("float32", 2e-5, 1e-4), ("auto", 0.2, 3e-3)]
 )
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)
@@ -73,7 +73,7 @@ def compute_swap_errors(precision, step_count):
     return np.reshape([score.scalar for score in scores], (2, -1)).sum(axis=0)
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("auto", 2e-5)])
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 2e-5), ("auto", 1e-3)])
 def test_swapping_plus_and_minus_negates_the_scalar(precision, tolerance):
     """The minus pass is a difference from the plus pass, so rounding is not symmetric."""
     assert np.abs(compute_swap_errors(precision, 20)).max() <= tolerance

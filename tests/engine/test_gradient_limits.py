@@ -72,15 +72,17 @@ def compute_norm(gradients):
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
-@pytest.mark.parametrize("precision", ["float32", "auto"])
+@pytest.mark.parametrize(("precision", "rounding_error"), [("float32", 0), ("auto", 0.02)])
 @pytest.mark.parametrize("token_count", [16, 128])
-def test_no_upload_outweighs_an_honest_step(family, precision, token_count):
+def test_no_upload_outweighs_an_honest_step(family, precision, rounding_error, token_count):
     settings, weights = build_deep_model(family, precision=precision)
     honest_step = build_honest_step(settings, weights, seed=1, token_count=token_count)
     with closing(Engine(settings, weights)) as engine:
         honest_norm = compute_norm(compute_round(engine, [honest_step])[1])
         for name, step in build_degenerate_steps(honest_step).items():
-            assert compute_norm(compute_round(engine, [step])[1]) < 3 * honest_norm, name
+            assert compute_norm(compute_round(engine, [step])[1]) < 3 * (1 + rounding_error) * honest_norm, (
+                name
+            )
 
 
 @pytest.mark.parametrize("family", ["llama", "neox"])

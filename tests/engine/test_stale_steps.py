@@ -57,11 +57,11 @@ def test_each_step_has_the_scalar_and_the_gradient_of_the_version_that_it_report
 
 
 def test_truncated_round_keeps_three_times_its_stale_tokens_and_is_repeatable():
-    with open_engine("int8") as engine:
+    with open_engine("auto") as engine:
         flag = np.ones(1, np.int64)
         result = compute_steps(engine, PAYLOADS, version=1, max_stale_step_count=30, truncation_flag=flag)
     payloads, count = PAYLOADS[: len(result[0])], sum(score.version_lag for score in result[0])
-    with open_engine("int8", thread_count=1) as engine:
+    with open_engine("auto", thread_count=1) as engine:
         assert result == compute_steps(engine, payloads, version=1, max_stale_step_count=count)
 
     token_counts = [payload.token_count for payload in payloads]

@@ -40,7 +40,7 @@ def test_servers_of_different_instruction_levels_hold_identical_weights_and_veri
         save_pool_evidence(client, deployment.directory)
         servers = client.wait_until_serving(3, TIMEOUT_SECONDS).servers
     precisions = {server.member_id: server.figures.precision for server in servers}
-    assert precisions == {"server-0": "float32", "server-1": "int8", "server-2": "int8"}
+    assert precisions == {"server-0": "float32", "server-1": "int16", "server-2": "int16"}
     digests = set()
     for index, server in enumerate(deployment.pool.servers):
         with deployment.create_client([index]) as client:

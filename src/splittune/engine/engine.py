@@ -16,6 +16,7 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
 from splittune.engine.kernels.layers.losses import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
+from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update
 from splittune.engine.outliers import compute_outlier_loss
@@ -56,7 +57,7 @@ class Engine:
         if settings.training.schedule is not Schedule.LINEAR:
             self.store.touch_average_pages()
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
-        self._calibrate_kernels(calibration.result())
+        self._calibrate_kernels(packed_weights.calibration, calibration.result())
 
     @property
     def weights(self) -> WeightArrays:
@@ -146,8 +147,11 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_kernels(self, payloads: Sequence[StepPayload]) -> None:
-        """Set the gradient limits. This compiles the kernels, so that no round waits."""
+    def _calibrate_kernels(self, calibration: Calibration, payloads: Sequence[StepPayload]) -> None:
+        """Set calibration and the gradient limits. This compiles the kernels, so that no round waits."""
+        with calibration.sample_inputs(payloads[0].token_count, self.weights):
+            self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
+        self.store.discard_staged(self.store.version)  # Forces a repacking.
         tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)

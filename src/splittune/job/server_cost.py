@@ -39,7 +39,7 @@ _SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 # See `engine.base_weights`. The head is float32, and so is all of a model that was trained in that type.
 _BASE_BYTES, _FLOAT32_BASE_BYTES = 2, 4
-_PACKED_BYTES = {"auto": 5.1, "float32": 8}  # With their scales.
+_PACKED_BYTES = {"auto": 3.1, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
     TensorEncoding.INT8: 1,

@@ -56,7 +56,7 @@ class ServerMetrics(msgspec.Struct, frozen=True, kw_only=True):
     has_pinned_checkpoint: bool = False  # It has a durable copy of the checkpoint that is pinned.
     aborted_round_count: int
     thread_count: int
-    precision: str  # "int8", "bfloat16" or "float32"
+    precision: str  # Of the forward products: "int16" or "float32".
     uptime_seconds: float
     resident_bytes: int
     connection_count: int

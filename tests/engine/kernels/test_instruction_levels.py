@@ -40,6 +40,7 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
         "tests/engine/test_engine.py::test_rounding_neither_shifts_nor_scales_the_scalars",
         f"{independence_test}[auto-llama]",
         f"{independence_test}[auto-opt]",
+        "tests/engine/kernels/test_int16_products.py",
         "tests/engine/kernels/test_int8_products.py",
         "tests/engine/kernels/test_memory_bounds.py",
         "tests/engine/kernels/test_uploads.py",
@@ -55,5 +56,5 @@ def test_kernels_are_correct_and_updates_bit_exact_at_each_level(level):
             for index, gradient in gradients.items()
         }
         engine.apply_updates(updates)
-        expected = ["float32" if level == "sse2" else "int8", engine.compute_digest().hex()]
+        expected = ["float32" if level == "sse2" else "int16", engine.compute_digest().hex()]
     assert run_python("-c", _APPLY_UPDATES, data=pickle.dumps(updates)).split() == expected

@@ -3,28 +3,28 @@
 import numpy as np
 import pytest
 
-from splittune.engine.kernels.codegen.compilation import HAS_SEPARATE_ADDERS, compile_entry_point
-from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.compilation import compile_entry_point
 from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Arena, Matrix, view_array
 from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.products.dispatch import PACKING_WORKSPACE_BYTES, pack_weights
 from splittune.engine.kernels.products.int8_operands import ROW_WORKSPACE_BYTES, pack_columns, quantize_rows
 from splittune.engine.kernels.products.integer_products import (
     accumulate_gradient,
-    multiply_rows,
+    multiply_passes,
 )
 from splittune.engine.kernels.products.layouts import (
     PANEL_WIDTH,
+    PassOperands,
     get_packed_size,
     get_row_capacity,
     get_row_stride,
     get_weights_size,
 )
+from splittune.engine.kernels.products.precision import BYTE_TYPE
 
-ELEMENT_TYPES = [ElementType.INT8, ElementType.INT7] if HAS_SEPARATE_ADDERS else [ElementType.INT8]
 _pack_columns, _accumulate_gradient = map(compile_entry_point, (pack_columns, accumulate_gradient))
-_pack_weights, _quantize_rows, _multiply_rows = map(
-    compile_entry_point, (pack_weights, quantize_rows, multiply_rows)
+_pack_weights, _quantize_rows, _multiply_passes = map(
+    compile_entry_point, (pack_weights, quantize_rows, multiply_passes)
 )
 
 
@@ -32,15 +32,16 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
     identity, arenas = np.eye(PANEL_WIDTH, dtype=np.float32), [Arena(), Arena(), Arena()]
     values = np.concatenate([identity, -identity])
     workspace = arenas[0].reserve_bytes(PACKING_WORKSPACE_BYTES + ROW_WORKSPACE_BYTES)
-    weights = arenas[1].reserve_bytes(get_weights_size(PANEL_WIDTH, len(values), ElementType.INT8))
-    row_stride = get_row_stride(PANEL_WIDTH, ElementType.INT8)
+    weights = arenas[1].reserve_bytes(get_weights_size(PANEL_WIDTH, len(values), BYTE_TYPE))
+    row_stride = get_row_stride(PANEL_WIDTH, BYTE_TYPE)
     address = arenas[2].reserve_bytes(get_row_capacity(len(values)) * row_stride)
-    inputs = Matrix(address, row_stride, *values.shape, ElementType.INT8)
-    outputs = np.full((len(values), len(values)), np.nan, np.float32)
-    _pack_weights(view_array(values), True, weights, ElementType.INT8, workspace)
+    inputs = Matrix(address, row_stride, *values.shape, BYTE_TYPE)
+    outputs = np.full((get_row_capacity(len(values)), len(values)), np.nan, np.float32)[: len(values)]
+    _pack_weights(view_array(values), True, ABSENT_MATRIX, weights, BYTE_TYPE, workspace)
     _quantize_rows(view_array(values), inputs, True, workspace)
 
-    _multiply_rows(inputs, weights, view_array(outputs))
+    operands = PassOperands(inputs, ABSENT_MATRIX, view_array(outputs))
+    _multiply_passes(weights, 0, operands, PassOperands(*[ABSENT_MATRIX] * 3))
 
     np.testing.assert_allclose(outputs, values @ values.T, atol=0.01)
 
@@ -48,36 +49,34 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
 # The second count exceeds the longest microbatch, which ends with a note of 65,535 tokens.
 @pytest.mark.parametrize("token_count", [8, 2**16 + 8 * SEGMENT_LENGTH])
 @pytest.mark.parametrize("magnitude", [0, 1e-12, 1, 1e12])
-@pytest.mark.parametrize("element_type", ELEMENT_TYPES)
-def test_extreme_codes_neither_saturate_nor_overflow(token_count, magnitude, element_type):
+def test_extreme_codes_neither_saturate_nor_overflow(token_count, magnitude):
     signs = np.outer(np.repeat([1, -1], token_count // 2), np.resize([1, -1], PANEL_WIDTH))
     values, arenas = (magnitude * signs).astype(np.float32), [Arena(), Arena()]
-    size_bytes = get_packed_size(token_count, PANEL_WIDTH, ElementType.INT8)
+    size_bytes = get_packed_size(token_count, PANEL_WIDTH, BYTE_TYPE)
     addresses = [arena.reserve_bytes(size_bytes) for arena in arenas]
     for address, is_left in zip(addresses, (True, False), strict=True):
-        _pack_columns(view_array(values), address, element_type, is_left, ABSENT_MATRIX)
+        _pack_columns(view_array(values), address, BYTE_TYPE, is_left, ABSENT_MATRIX)
     total = np.full((PANEL_WIDTH, PANEL_WIDTH), np.nan, np.float32)
 
-    _accumulate_gradient(np.array([[*addresses, token_count]]), element_type, view_array(total), False)
+    _accumulate_gradient(np.array([[*addresses, token_count]]), view_array(total), False)
 
     np.testing.assert_allclose(total, values.T.astype(np.float64) @ values, rtol=2e-3)
 
 
 @pytest.mark.parametrize("token_count", [2, 14, 16, 18, 30, 32, 60, 62, 64, 66, 198, 512, 514])
-@pytest.mark.parametrize("element_type", ELEMENT_TYPES)
-def test_product_is_exact_for_each_combination_of_extreme_codes(token_count, element_type):
+def test_product_is_exact_for_each_combination_of_extreme_codes(token_count):
     """The sums of INT7's pairs reach both ends of a byte's range, and the last words form no pair."""
     rng, arenas = np.random.default_rng(0), [Arena(), Arena()]
     signs = np.resize([1, -1], (2, PANEL_WIDTH, token_count))  # Each column's mean is 0.
     operands = np.zeros((2, token_count + 2, PANEL_WIDTH), np.float32)
     operands[:, :token_count] = rng.permuted(signs, axis=2).transpose(0, 2, 1)
     left, right = operands[:, :token_count]
-    size_bytes = get_packed_size(token_count, PANEL_WIDTH, element_type)
+    size_bytes = get_packed_size(token_count, PANEL_WIDTH, BYTE_TYPE)
     addresses = [arena.reserve_bytes(size_bytes) for arena in arenas]
     for values, address, is_left in zip((left, right), addresses, (True, False), strict=True):
-        _pack_columns(view_array(values), address, element_type, is_left, ABSENT_MATRIX)
+        _pack_columns(view_array(values), address, BYTE_TYPE, is_left, ABSENT_MATRIX)
     total = np.full((PANEL_WIDTH, PANEL_WIDTH), np.nan, np.float32)
 
-    _accumulate_gradient(np.array([[*addresses, token_count]]), element_type, view_array(total), False)
+    _accumulate_gradient(np.array([[*addresses, token_count]]), view_array(total), False)
 
     np.testing.assert_allclose(total, left.T @ right, rtol=1e-6)

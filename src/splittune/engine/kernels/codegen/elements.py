@@ -12,13 +12,14 @@ FLOAT32_BYTES = 4
 
 
 class ElementType(IntEnum):
-    """The values are not stored. See `int8_operands` and `encodings` for the scales of the integer types."""
+    """The values are not stored. See `products` and `encodings` for the scales of the integer types."""
 
     FLOAT32 = 0  # Also the type of words and hashes that are only moved.
     BFLOAT16 = auto()
     INT8 = auto()
     INT4 = auto()
     INT7 = auto()  # Bytes with half the range of INT8, which `integer_microkernel` multiplies faster.
+    INT16 = auto()
     # See `compression`.
     LEVELS_4 = auto()
     LOW_RANK_LEVELS_4 = auto()
@@ -33,13 +34,19 @@ def has_byte_codes(element_type: ElementType) -> bool:
 
 
 @compile_inline
+def has_integer_codes(element_type: ElementType) -> bool:
+    """Return whether it is an operand type of `integer_products`."""
+    return has_byte_codes(element_type) or element_type == ElementType.INT16
+
+
+@compile_inline
 def get_element_size(element_type: ElementType) -> int:
     """Return the distance between two columns in bytes. It is 0 for INT4, whose values share bytes."""
     if element_type == ElementType.FLOAT32:
         return FLOAT32_BYTES
     return (
         2
-        if element_type in (ElementType.BFLOAT16, ElementType.FLOAT16)
+        if element_type in (ElementType.BFLOAT16, ElementType.FLOAT16, ElementType.INT16)
         else int(has_byte_codes(element_type))
     )
 

@@ -1,7 +1,7 @@
 """The interface of the linear layers' products. Each function calls the module of its operands' type.
 
-The trace selects the types (see `precision`). FLOAT32 supports every product, and INT8 and INT7 support those
-of the backward pass.
+The trace selects the types (see `precision`). FLOAT32 supports every product, INT16 those of the forward
+passes, and `precision.BYTE_TYPE` those of the backward pass.
 """
 
 import numpy as np
@@ -9,9 +9,13 @@ import numpy.typing as npt
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_kernel
-from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType, has_byte_codes
+from splittune.engine.kernels.codegen.elements import (
+    FLOAT32_BYTES,
+    ElementType,
+    has_byte_codes,
+    has_integer_codes,
+)
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
     add_rows,
     combine_rows,
@@ -21,7 +25,13 @@ from splittune.engine.kernels.codegen.matrices import (
     transpose_matrix,
 )
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
-from splittune.engine.kernels.products import float_products, int8_operands, integer_products
+from splittune.engine.kernels.products import (
+    float_products,
+    int8_operands,
+    int16_operands,
+    integer_products,
+    weight_panels,
+)
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
@@ -32,8 +42,8 @@ from splittune.engine.kernels.products.layouts import (
 
 _STAGING_STRIDE = DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES
 _STAGING_BYTES = PANEL_WIDTH * _STAGING_STRIDE
-PACKING_WORKSPACE_BYTES = 2 * _STAGING_BYTES + int8_operands.WEIGHT_WORKSPACE_BYTES
-ROW_WORKSPACE_BYTES = int8_operands.ROW_WORKSPACE_BYTES
+PACKING_WORKSPACE_BYTES = 2 * _STAGING_BYTES + weight_panels.WORKSPACE_BYTES
+ROW_WORKSPACE_BYTES = max(int8_operands.ROW_WORKSPACE_BYTES, int16_operands.ROW_WORKSPACE_BYTES)
 
 
 @compile_kernel
@@ -50,9 +60,17 @@ def _transpose_strip(strip: Matrix, workspace: int) -> Matrix:
 
 @compile_kernel
 def pack_weights(
-    weights: Matrix, is_transposed: bool, address: int, element_type: ElementType, workspace: int
+    weights: Matrix,
+    is_transposed: bool,
+    calibration: Matrix,
+    address: int,
+    element_type: ElementType,
+    workspace: int,
 ) -> None:
-    """Pack at most 512 x 512 float32 weights or their transpose, using PACKING_WORKSPACE_BYTES bytes."""
+    """Pack at most 512 x 512 float32 weights or their transpose, using PACKING_WORKSPACE_BYTES bytes.
+
+    Only INT16 has a calibration; see `weight_panels`.
+    """
     depth = weights.column_count if is_transposed else weights.row_count
     for start in range(0, weights.row_count if is_transposed else weights.column_count, PANEL_WIDTH):
         strip = (
@@ -60,20 +78,27 @@ def pack_weights(
             if is_transposed
             else slice_columns(weights, start, PANEL_WIDTH)
         )
-        if is_transposed != has_byte_codes(element_type):  # Quantization reads the depth along rows.
+        if is_transposed != has_integer_codes(element_type):  # Quantization reads the depth along rows.
             strip = _transpose_strip(strip, workspace)
         panel = address + get_weights_size(depth, start, element_type)
-        if has_byte_codes(element_type):
-            int8_operands.pack_weight_panel(strip, panel, element_type, workspace + 2 * _STAGING_BYTES)
+        if has_integer_codes(element_type):
+            weight_panels.pack_weight_panel(
+                strip, calibration, panel, element_type, workspace + 2 * _STAGING_BYTES
+            )
         else:
             float_products.pack_panels(strip, panel, element_type, True)
     memory.fence_stores()
 
 
 @compile_kernel
-def round_rows(source: Matrix, subtrahend: Matrix, target: Matrix, workspace: int) -> None:
-    """Set a left operand to source minus a subtrahend, which only the forward passes can have."""
-    if has_byte_codes(target.element_type):
+def round_rows(source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matrix, workspace: int) -> None:
+    """Set a left operand to (source - subtrahend) * factors.
+
+    Only the forward passes can have a subtrahend, and only INT16 has factors.
+    """
+    if target.element_type == ElementType.INT16:
+        int16_operands.quantize_rows(source, subtrahend, factors, target, workspace)
+    elif has_byte_codes(target.element_type):
         int8_operands.quantize_rows(source, target, True, workspace)
     else:
         combine_rows(source, subtrahend, -1.0, target)
@@ -83,19 +108,15 @@ def round_rows(source: Matrix, subtrahend: Matrix, target: Matrix, workspace: in
 def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
     """Set each pass's outputs to inputs @ weights + addend, and add the optional bias to those of plus.
 
-    The addend of difference may be the outputs of plus. Rows of bias and outputs are padded to whole panels.
+    The backward pass has no difference. The addend of difference may be the outputs of plus. Rows of bias and
+    outputs are padded to whole panels.
     """
+    if has_integer_codes(plus.inputs.element_type):
+        integer_products.multiply_passes(weights, bias, plus, difference)
+        return
     float_products.multiply_packed(plus.inputs, weights, bias, plus.addend, plus.outputs)
-    float_products.multiply_packed(difference.inputs, weights, 0, difference.addend, difference.outputs)
-
-
-@compile_kernel
-def multiply_rows(inputs: Matrix, weights: int, outputs: Matrix) -> None:
-    """Set outputs = inputs @ weights, in the backward pass."""
-    if has_byte_codes(inputs.element_type):
-        integer_products.multiply_rows(inputs, weights, outputs)
-    else:
-        float_products.multiply_packed(inputs, weights, 0, ABSENT_MATRIX, outputs)
+    if difference.inputs.address:
+        float_products.multiply_packed(difference.inputs, weights, 0, difference.addend, difference.outputs)
 
 
 @compile_kernel
@@ -115,6 +136,6 @@ def accumulate_gradient(
 ) -> None:
     """See `float_products.accumulate_gradient`."""
     if has_byte_codes(element_type):
-        integer_products.accumulate_gradient(operands, element_type, total, is_initialized)
+        integer_products.accumulate_gradient(operands, total, is_initialized)
     else:
         float_products.accumulate_gradient(operands, total, is_initialized)

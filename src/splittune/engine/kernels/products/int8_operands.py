@@ -1,21 +1,18 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
-"""Rounds the operands of int8 products, and defines their layouts (journal/0130).
+"""Rounds the operands of int8 products (journal/0130).
 
 A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `integer_microkernel`
 for the left operand's offsets and the initial totals.
 
-An int8 row holds its words, padded to whole groups of 64 values, and then a float32 scale and an int32
-initial total for each DEPTH_BLOCK_SIZE values. Each group is rotated by a Hadamard matrix, which spreads an
-outlier over the group. Weights get the same rotation, so it cancels in a product.
-
-An int8 panel has 64 columns: three header rows, and then rows of words along the summed dimension.
+In a row, each group of 64 values is rotated by a Hadamard matrix, which spreads an outlier over the group.
+Weights get the same rotation, so it cancels in a product.
 """
 
 from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils
-from numba.core.types import UniTuple
+from numba.core.types import UniTuple, boolean
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import (
@@ -26,14 +23,20 @@ from splittune.engine.kernels.codegen.compilation import (
     define_intrinsic,
 )
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.codegen.groups import (
+    GROUP_SIZE,
+    Group,
+    load_group,
+    load_strided,
+    store_group,
+    subtract_groups,
+)
 from splittune.engine.kernels.codegen.matrices import (
     Matrix,
     load_vector,
     prefetch_wide,
-    round_up,
     slice_columns,
     store_vector,
-    transpose_matrix,
 )
 from splittune.engine.kernels.codegen.vectors import (
     FLOATS,
@@ -57,13 +60,14 @@ from splittune.engine.kernels.products.integer_microkernel import (
     MAX_INT7_CODE,
     RUN_LENGTH,
     add_byte_products,
+    compute_initial_total,
 )
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
-    OFFSETS_OFFSET,
     PANEL_STRIDE,
     PANEL_WIDTH,
     TERMS_OFFSET,
+    TOTALS_OFFSET,
     WORD_BYTES,
     WORDS_OFFSET,
     count_words,
@@ -71,7 +75,6 @@ from splittune.engine.kernels.products.layouts import (
     get_scale_address,
 )
 
-_GROUP_SIZE = 4 * LANE_COUNT
 _GROUP = UniTuple(VECTOR, 4)
 _BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
 _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
@@ -81,8 +84,6 @@ _STRIP_HEIGHT = 4
 _ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
 ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
-
-Group = tuple[Vector, Vector, Vector, Vector]
 
 
 def _unpack_group(builder: Any, group: Any) -> list[Vector]:
@@ -154,9 +155,13 @@ def _replace_second_words(builder: Any, value: Vector, replacement: Vector) -> V
 _add_products = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))(add_byte_products)
 
 
+def _add_bytes(builder: Any, left: Vector, right: Vector) -> Vector:
+    return builder.bitcast(builder.add(builder.bitcast(left, _BYTES), builder.bitcast(right, _BYTES)), FLOATS)
+
+
 @define_intrinsic(VECTOR(VECTOR))
 def _add_offset(builder: Any, words: Vector) -> Vector:
-    return builder.bitcast(builder.add(builder.bitcast(words, _BYTES), _BYTES(MAX_CODE)), FLOATS)
+    return _add_bytes(builder, words, _BYTES(MAX_CODE))
 
 
 @define_intrinsic(VECTOR(VECTOR))
@@ -164,21 +169,20 @@ def _negate_totals(builder: Any, totals: Vector) -> Vector:
     return builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
-    """Add the products of each run's first two words to the int32 total in that run's first lane."""
-    swapped = emit_shuffle(builder, words, words, (lane ^ 1 for lane in range(LANE_COUNT)))
-    return add_byte_products(builder, words, swapped, totals)
-
-
-@define_intrinsic(VECTOR(VECTOR))
-def _compute_row_total(builder: Any, pair_totals: Vector) -> Vector:
-    """Return an INT7 row's initial total, which cancels the products of its pairs."""
-    is_first = ir.VectorType(ir.IntType(1), LANE_COUNT)(
-        [lane % RUN_LENGTH == 0 for lane in range(LANE_COUNT)]
+@define_intrinsic(VECTOR(VECTOR, VECTOR, boolean, boolean))
+def _extend_row_totals(builder: Any, totals: Vector, words: Vector, is_left: Any, has_pairs: Any) -> Vector:
+    """Like `_extend_totals`, for 16 words of a row. The sum over all lanes is the result."""
+    words, lanes = builder.bitcast(words, INTEGERS), range(LANE_COUNT)
+    zeros, offsets = INTEGERS(0), builder.bitcast(_BYTES(MAX_CODE), INTEGERS)
+    # Each pair's second word in the lane of its first, and 0 elsewhere.
+    seconds = emit_shuffle(
+        builder, words, zeros, (LANE_COUNT if lane % RUN_LENGTH else lane + 1 for lane in lanes)
     )
-    pairs = builder.select(is_first, builder.bitcast(pair_totals, INTEGERS), INTEGERS(0))
-    return builder.bitcast(builder.neg(emit_reduction(builder, pairs, ir.IRBuilder.add)), FLOATS)
+    seconds = builder.select(has_pairs, seconds, zeros)
+    offsets = builder.select(has_pairs, _replace_second_words(builder, offsets, zeros), offsets)
+    right_factors = builder.bitcast(_add_bytes(builder, seconds, offsets), INTEGERS)
+    factors = builder.select(is_left, words, right_factors), builder.select(is_left, seconds, words)
+    return add_byte_products(builder, *factors, totals)
 
 
 @compile_inline
@@ -212,46 +216,6 @@ def _get_run_position(word_index: int, word_count: int, element_type: ElementTyp
 
 
 @compile_inline
-def _load_strided(address: int, stride: int) -> Group:
-    return (
-        memory.load_full_vector(address),
-        memory.load_full_vector(address + stride),
-        memory.load_full_vector(address + 2 * stride),
-        memory.load_full_vector(address + 3 * stride),
-    )
-
-
-@compile_inline
-def _load_full_group(matrix: Matrix, row: int, column: int) -> Group:
-    return _load_strided(matrix.address + row * matrix.row_stride + column * FLOAT32_BYTES, VECTOR_BYTES)
-
-
-@compile_inline
-def _load_group(matrix: Matrix, row: int, column: int) -> Group:
-    if column + _GROUP_SIZE <= matrix.column_count:
-        return _load_full_group(matrix, row, column)
-    return (
-        load_vector(matrix, row, column),
-        load_vector(matrix, row, column + LANE_COUNT),
-        load_vector(matrix, row, column + 2 * LANE_COUNT),
-        load_vector(matrix, row, column + 3 * LANE_COUNT),
-    )
-
-
-@compile_inline
-def _subtract_groups(left: Group, right: Group) -> Group:
-    return left[0] - right[0], left[1] - right[1], left[2] - right[2], left[3] - right[3]
-
-
-@compile_inline
-def _store_group(address: int, group: Group) -> None:
-    memory.store_full_vector(address, group[0])
-    memory.store_full_vector(address + VECTOR_BYTES, group[1])
-    memory.store_full_vector(address + 2 * VECTOR_BYTES, group[2])
-    memory.store_full_vector(address + 3 * VECTOR_BYTES, group[3])
-
-
-@compile_inline
 def _include_group(magnitudes: Vector, group: Group, is_left: bool) -> Vector:
     """Raise magnitudes to those of all values of group that must fit the codes' range."""
     if HAS_INT16_SUMS and not is_left:
@@ -273,18 +237,18 @@ def _rotate_rows(source: Matrix, target: Matrix, is_left: bool, row: int, start:
     """Stage the depth block of row, and with AVX-512 that of the next row, and store their scales."""
     next_row = min(row + 1, source.row_count - 1) if HAS_AVX512 else row
     magnitudes = next_magnitudes = broadcast_scalar(_MIN_MAGNITUDE)
-    for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), _GROUP_SIZE):
-        group, next_group = _load_group(source, row, column), _load_group(source, next_row, column)
+    for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), GROUP_SIZE):
+        group, next_group = load_group(source, row, column), load_group(source, next_row, column)
         for later_row in range(row + _ROTATED_ROW_COUNT, row + 2 * _ROTATED_ROW_COUNT):
             prefetch_wide(source, later_row, column)
             memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
         group, next_group = _rotate_group(group), _rotate_group(next_group)
         address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
         magnitudes = _include_group(magnitudes, group, is_left)
-        _store_group(address, group)
+        store_group(address, group)
         if HAS_AVX512:
             next_magnitudes = _include_group(next_magnitudes, next_group, is_left)
-            _store_group(address + _STAGING_STRIDE, next_group)
+            store_group(address + _STAGING_STRIDE, next_group)
     _store_scale(magnitudes, target, row, start, staging)
     if HAS_AVX512:
         _store_scale(next_magnitudes, target, next_row, start, staging + _STAGING_STRIDE)
@@ -294,8 +258,8 @@ def _rotate_rows(source: Matrix, target: Matrix, is_left: bool, row: int, start:
 def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source, using ROW_WORKSPACE_BYTES."""
     offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
-    is_int7 = HAS_SEPARATE_ADDERS and is_left and target.element_type == ElementType.INT7
-    if is_int7:
+    is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
+    if is_int7 and is_left:
         offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
@@ -307,49 +271,17 @@ def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int)
             for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
                 factor = memory.load_full_vector(staging)
-                pair_totals = broadcast_scalar(0.0)
+                totals = broadcast_scalar(0.0)
                 address = target.address + row * target.row_stride + start
-                for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), _GROUP_SIZE):
-                    group = _load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+                for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), GROUP_SIZE):
+                    group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
                     words = _encode_words(group, factor, offsets)
                     memory.store_full_vector(address + column, words)
-                    if is_int7:
-                        pair_totals = _add_pair_products(words, pair_totals)
-                if is_int7:
+                    if is_int7 or not is_left:
+                        totals = _extend_row_totals(totals, words, is_left, is_int7)
+                if is_int7 or not is_left:
                     total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
-                    memory.store_float32(total_address, 1, _compute_row_total(pair_totals))
-
-
-_ROW_STRIDE = DEPTH_BLOCK_SIZE + VECTOR_BYTES
-WEIGHT_WORKSPACE_BYTES = PANEL_WIDTH * (_ROW_STRIDE + DEPTH_BLOCK_SIZE) + WORDS_OFFSET
-
-
-@compile_kernel
-def pack_weight_panel(columns: Matrix, address: int, element_type: ElementType, workspace: int) -> None:
-    """Write one panel, given its transpose, using WEIGHT_WORKSPACE_BYTES. It has no terms."""
-    depth, panel = columns.column_count, workspace + PANEL_WIDTH * _ROW_STRIDE
-    word_count = round_up(depth, _GROUP_SIZE) // WORD_BYTES
-    rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
-    quantize_rows(columns, rows, False, panel)
-    for index in range(PANEL_WIDTH):
-        scale = memory.load_scalar(get_scale_address(rows, index, 0)) if index < columns.row_count else 0.0
-        memory.store_float32(panel + index * FLOAT32_BYTES, 1, scale)
-    transpose_matrix(
-        Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
-        Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
-    )
-    for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
-        totals = words = broadcast_scalar(0.0)
-        for index in range(word_count):
-            previous, words = (
-                words,
-                memory.load_full_vector(panel + WORDS_OFFSET + index * PANEL_STRIDE + offset),
-            )
-            position = _get_run_position(index, word_count, element_type)
-            totals = _extend_totals(totals, previous, words, position, False)
-        memory.store_full_vector(panel + OFFSETS_OFFSET + offset, _negate_totals(totals))
-    for offset in range(0, WORDS_OFFSET + word_count * PANEL_STRIDE, VECTOR_BYTES):
-        memory.store_nontemporal(address + offset, memory.load_full_vector(panel + offset))
+                    memory.store_float32(total_address, 1, compute_initial_total(totals))
 
 
 @compile_inline
@@ -364,7 +296,7 @@ def _extend_statistics(
 def _load_and_prefetch(address: int, stride: int) -> Group:
     for row in range(WORD_BYTES):
         memory.prefetch_line(address + row * stride + PANEL_STRIDE)
-    return _load_strided(address, stride)
+    return load_strided(address, stride)
 
 
 @compile_inline
@@ -402,7 +334,7 @@ def _pack_vector_column(
     )
     for _ in range(run_count):  # Whole runs need none of the later loop's branches.
         for position in range(RUN_LENGTH):
-            group = _subtract_groups(_load_and_prefetch(address, stride), means)
+            group = subtract_groups(_load_and_prefetch(address, stride), means)
             state = _pack_words(group, factor, position, is_left, target, state)
             address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
     for index in range(run_count * RUN_LENGTH, word_count):
@@ -410,10 +342,10 @@ def _pack_vector_column(
         if count < WORD_BYTES:
             group = group[0], group[1] if count > 1 else mean, group[2] if count > 2 else mean, mean
         position = _get_run_position(index, word_count, element_type)
-        state = _pack_words(_subtract_groups(group, means), factor, position, is_left, target, state)
+        state = _pack_words(subtract_groups(group, means), factor, position, is_left, target, state)
         address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
     memory.store_nontemporal(panel, magnitude * (1 / max_code))
-    memory.store_nontemporal(panel + OFFSETS_OFFSET, _negate_totals(state[1]))
+    memory.store_nontemporal(panel + TOTALS_OFFSET, _negate_totals(state[1]))
     memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
 
 
@@ -428,11 +360,11 @@ def pack_columns(
     """
     for column in range(0, source.column_count, PANEL_WIDTH):
         offset, zero = column * FLOAT32_BYTES, broadcast_scalar(0.0)
-        group = _load_strided(source.address + offset, VECTOR_BYTES)
+        group = load_strided(source.address + offset, VECTOR_BYTES)
         first, second = (zero, group[0], group[0]), (zero, group[1], group[1])
         third, fourth = (zero, group[2], group[2]), (zero, group[3], group[3])
         for row in range(source.row_count):
-            group = _load_strided(source.address + row * source.row_stride + offset, VECTOR_BYTES)
+            group = load_strided(source.address + row * source.row_stride + offset, VECTOR_BYTES)
             first, second = _extend_statistics(first, group[0]), _extend_statistics(second, group[1])
             third, fourth = _extend_statistics(third, group[2]), _extend_statistics(fourth, group[3])
         panel = address + get_packed_size(source.row_count, column, ElementType.INT8)

@@ -1,18 +1,20 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
-"""The innermost loop of int8 products. A word holds four codes along the summed dimension (the depth).
+"""The innermost loop of integer products. A word holds four bytes or two shorts along the depth.
 
-The instructions multiply unsigned by signed bytes, so a left word adds an offset to each code. Both operands
-carry initial totals, which cancel every term that depends on only one of them.
+The instructions for bytes multiply unsigned by signed ones, so a left word adds an offset to each code. Both
+operands carry initial totals, which cancel every term that depends on only one of them. All sums wrap.
 
-With INT7, the first two words of each run of four form a pair, which takes one multiplication instead of two
-by Winograd's identity (journal/0280):
+On a CPU with separate adders, some words of INT7 and INT16 form pairs. A pair takes one multiplication
+instead of two, by Winograd's identity (journal/0280, 1431):
 
     (left[0] + right[1]) * (left[1] + right[0])
         = left[0] * right[0] + left[1] * right[1] + left[0] * left[1] + right[1] * right[0].
 
-The sums fit a byte, because left[1] has no offset. Words after the last whole run are not paired.
+With INT7, a pair is the first two words of each whole run of four, and its sums fit a byte because left[1]
+has no offset.
 """
 
+import itertools
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -39,39 +41,56 @@ from splittune.engine.kernels.codegen.vectors import (
     FLOATS,
     INTEGERS,
     LANE_COUNT,
+    VECTOR,
     VECTOR_BYTES,
     Vector,
     emit_assembly,
     emit_broadcast,
     emit_call,
+    emit_reduction,
     emit_shuffle,
     multiply_add,
 )
 from splittune.engine.kernels.products.layouts import (
-    OFFSETS_OFFSET,
+    HEADER_ROW_COUNT,
     PANEL_STRIDE,
+    SCALES_ROW,
     TERMS_OFFSET,
+    TOTALS_OFFSET,
+    TOTALS_ROW,
     WORD_BYTES,
-    WORDS_OFFSET,
 )
-from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH, STRIDED, emit_cell_address
+from splittune.engine.kernels.products.microkernel import STRIDED, emit_cell_address
 
 MAX_CODE = 127
 MAX_INT7_CODE = 63
+MAX_INT16_CODE = 2**14 - 1
 # Without VNNI, the products of each half of a word are summed in an int16. So both right codes of a half, and
 # also their sum, must be within +-128: (2 * MAX_CODE) * 128 < 2**15 (journal/0422).
 HAS_INT16_SUMS = HAS_AVX2 and not HAS_VNNI
 RUN_LENGTH = 4  # In words.
-_VECTOR_INDEXES = range(BLOCK_WIDTH // LANE_COUNT)
+# The sizes of the runs in 16 words of INT16. Each starts with a pair.
+INT16_RUN_LENGTHS = (3, 3, 3, 3, 4)
+INT16_PAIR_STARTS = tuple(itertools.accumulate(INT16_RUN_LENGTHS[:-1], initial=0))
+_ROWS_PER_BASE = 5  # x86 addresses as many rows from one base register and two for the stride.
 
 
-def _emit_x86_byte_products(builder: Any, left: Any, right: Any, total: Any) -> Any:
-    """Emit `add_byte_products` for int32 vectors of one register."""
+def _emit_instruction(builder: Any, text: str, constraints: str, *operands: Any) -> Any:
+    """Emit an instruction that keeps its order, because any other order would spill a register."""
+    return emit_assembly(builder, text, constraints, operands[0].type, *operands)
+
+
+def _emit_register_products(builder: Any, is_int16: bool, left: Any, right: Any, total: Any) -> Any:
+    """Emit `_emit_products` for int32 vectors of one register."""
     lane_count = total.type.count
     if HAS_VNNI:
-        return emit_call(
-            builder, f"llvm.x86.avx512.vpdpbusd.{32 * lane_count}", total.type, total, left, right
-        )
+        name = "vpdpwssd" if is_int16 else "vpdpbusd"
+        if HAS_SEPARATE_ADDERS:
+            return _emit_instruction(builder, f"{name} $2, $1, $0", "=v,v,v,0", left, right, total)
+        return emit_call(builder, f"llvm.x86.avx512.{name}.{32 * lane_count}", total.type, total, left, right)
+    if is_int16:
+        products = _emit_instruction(builder, "vpmaddwd $2, $1, $0", "=v,v,v", left, right)
+        return _emit_instruction(builder, "vpaddd $1, $0, $0", "=v,v,0", products, total)
     names = (
         ("avx512.pmaddubs.w.512", "avx512.pmaddw.d.512")
         if HAS_AVX512_BYTES
@@ -82,40 +101,43 @@ def _emit_x86_byte_products(builder: Any, left: Any, right: Any, total: Any) -> 
     return builder.add(total, emit_call(builder, f"llvm.x86.{names[1]}", total.type, pairs, pairs.type(1)))
 
 
-def add_byte_products(builder: Any, left: Vector, right: Vector, total: Vector) -> Vector:
-    """Emit int32 total plus the dot products of the lanes' unsigned left and signed right bytes."""
+def _emit_products(builder: Any, is_int16: bool, left: Vector, right: Vector, total: Vector) -> Vector:
+    """Emit int32 total plus the dot products of the lanes' codes."""
     left, right, total = operands = [builder.bitcast(value, INTEGERS) for value in (left, right, total)]
     lanes, middle = range(LANE_COUNT), LANE_COUNT // 2
     if HAS_AVX512_BYTES:
-        total = _emit_x86_byte_products(builder, *operands)
+        total = _emit_register_products(builder, is_int16, *operands)
     elif HAS_AVX2:
         low, high = (
-            _emit_x86_byte_products(
-                builder, *(emit_shuffle(builder, value, value, half) for value in operands)
+            _emit_register_products(
+                builder, is_int16, *(emit_shuffle(builder, value, value, half) for value in operands)
             )
             for half in (lanes[:middle], lanes[middle:])
         )
         total = emit_shuffle(builder, low, high, lanes)
     else:
-        for shift in range(0, 32, 8):
-            unsigned = builder.lshr(builder.shl(left, INTEGERS(shift)), INTEGERS(24))
-            signed = builder.ashr(builder.shl(right, INTEGERS(shift)), INTEGERS(24))
-            total = builder.add(total, builder.mul(unsigned, signed))
+        bit_count, extend_left = (16, builder.ashr) if is_int16 else (8, builder.lshr)
+        for shift in range(0, 32, bit_count):
+            left_codes = extend_left(builder.shl(left, INTEGERS(shift)), INTEGERS(32 - bit_count))
+            right_codes = builder.ashr(builder.shl(right, INTEGERS(shift)), INTEGERS(32 - bit_count))
+            total = builder.add(total, builder.mul(left_codes, right_codes))
     return builder.bitcast(total, FLOATS)
 
 
-def _emit_instruction(builder: Any, text: str, constraints: str, *operands: Any) -> Any:
-    """Emit an instruction that keeps its order, because any other order would spill a register."""
-    integers = (builder.bitcast(operand, INTEGERS) for operand in operands)
-    return emit_assembly(builder, text, constraints, INTEGERS, *integers)
+def add_byte_products(builder: Any, left: Vector, right: Vector, total: Vector) -> Vector:
+    """Emit int32 total plus the dot products of the lanes' unsigned left and signed right bytes."""
+    return _emit_products(builder, False, left, right, total)
 
 
-def _emit_ordered_products(builder: Any, left: Vector, right: Vector, total: Any) -> Any:
-    return _emit_instruction(builder, "vpdpbusd $2, $1, $0", "=v,v,v,0", left, right, total)
+def add_short_products(builder: Any, left: Vector, right: Vector, total: Vector) -> Vector:
+    return _emit_products(builder, True, left, right, total)
 
 
-def _emit_byte_sums(builder: Any, left: Vector, right: Vector) -> Any:
-    return _emit_instruction(builder, "vpaddb $2, $1, $0", "=v,v,v", left, right)
+@define_intrinsic(VECTOR(VECTOR))
+def compute_initial_total(builder: Any, totals: Vector) -> Vector:
+    """Return the negated sum of the int32 lanes."""
+    total = emit_reduction(builder, builder.bitcast(totals, INTEGERS), ir.IRBuilder.add)
+    return builder.bitcast(builder.neg(total), FLOATS)
 
 
 def _emit_opaque_copy(builder: Any, address: Any) -> Any:
@@ -123,156 +145,174 @@ def _emit_opaque_copy(builder: Any, address: Any) -> Any:
     return emit_assembly(builder, "", "=r,0", address.type, address, has_side_effect=False)
 
 
-def _load_row(builder: Any, address: Any, offset: int = 0) -> list[Vector]:
-    addresses = (
-        builder.add(address, address.type(offset + index * VECTOR_BYTES)) for index in _VECTOR_INDEXES
-    )
-    return [load_full_vector(builder, address) for address in addresses]
-
-
 def _load_word(builder: Any, address: Any, offset: int) -> Vector:
     return emit_broadcast(builder, load_scalar(builder, builder.add(address, address.type(offset))))
 
 
-def _emit_constants(builder: Any, terms: Any, bias: Any) -> list[Vector]:
-    """Emit the sum of two optional rows."""
-    constants = [cgutils.alloca_once(builder, FLOATS, zfill=True) for _ in _VECTOR_INDEXES]
-    for address in (terms, bias):
-        with builder.if_then(cgutils.is_not_null(builder, address)):
-            for constant, value in zip(constants, _load_row(builder, address), strict=True):
-                builder.store(builder.fadd(builder.load(constant), value), constant)
-    return [builder.load(constant) for constant in constants]
+class BlockShape(NamedTuple):
+    is_int16: bool
+    row_count: int
+    column_count: int  # Also the width of the right panel, unless is_left_panel.
+    # The words of one iteration. A run of several starts with a pair, and holds its columns in registers.
+    run_lengths: tuple[int, ...]
+    is_left_panel: bool = False  # Otherwise the left operand is rows, of whole groups of 64 values.
 
 
-class _Epilogue(NamedTuple):
-    """Converts int32 totals to outputs. Every instruction set shares it, so equal totals give equal bits."""
+class _Block:
+    """Emits the code of one block of the output, whose int32 totals stay in registers."""
 
-    is_left_panel: bool
-    column_scales: list[Vector]
-    constants: list[Vector]
-    addend: Any  # None if absent.
-    output: Any
+    def __init__(self, builder: Any, shape: BlockShape, left: Any, right: Any) -> None:
+        self._builder, self._shape, self._right = builder, shape, right
+        self._left_words, self._left_scales, self._left_stride = cgutils.unpack_tuple(builder, left)
+        self._right_stride = PANEL_STRIDE if shape.is_left_panel else shape.column_count * WORD_BYTES
+        self._word_stride = PANEL_STRIDE if shape.is_left_panel else WORD_BYTES
+        self._vector_indexes = range(shape.column_count // LANE_COUNT)
+        self._totals = {
+            cell: cgutils.alloca_once(builder, FLOATS)
+            for cell in itertools.product(range(shape.row_count), self._vector_indexes)
+        }
 
-    def emit_row(self, builder: Any, row: Any, scale_address: Any, totals: list[Vector]) -> None:
-        row_scale = _load_word(builder, scale_address, 0)
-        row_term = _load_word(builder, scale_address, TERMS_OFFSET) if self.is_left_panel else FLOATS(1.0)
-        for index, total in enumerate(totals):
-            value = FLOATS(-0.0)
-            if self.addend is not None:
-                value = load_full_vector(builder, emit_cell_address(builder, self.addend, row, index))
-            value = multiply_add(builder, self.constants[index], row_term, value)
-            product = builder.fmul(builder.sitofp(total, FLOATS), self.column_scales[index])
-            value = multiply_add(builder, product, row_scale, value)
-            store_full_vector(builder, emit_cell_address(builder, self.output, row, index), value)
+    def emit_initial_totals(self) -> None:
+        builder, shape = self._builder, self._shape
+        column_totals = self._load_row(self._right, TOTALS_ROW)
+        for (row, index), total in self._totals.items():
+            value = builder.bitcast(column_totals[index], INTEGERS)
+            if max(shape.run_lengths) > 1:
+                row_total = self._load_header(row, TOTALS_OFFSET if shape.is_left_panel else FLOAT32_BYTES)
+                value = builder.add(value, builder.bitcast(row_total, INTEGERS))
+            builder.store(builder.bitcast(value, FLOATS), total)
+
+    def emit_prefetches(self, operand: Any) -> None:
+        for cell in self._totals:
+            prefetch_line(self._builder, emit_cell_address(self._builder, operand, *cell))
+
+    def emit_depth_loop(self, start: Any, stop: Any, run_lengths: tuple[int, ...], prefetch: Any) -> None:
+        """Emit the products of the words from start to stop."""
+        builder, shape, step = self._builder, self._shape, sum(run_lengths)
+        left = emit_address(builder, self._left_words, start, self._word_stride)
+        base_rows = range(0, shape.row_count, shape.row_count if shape.is_left_panel else _ROWS_PER_BASE)
+        bases = [
+            cgutils.alloca_once_value(builder, emit_address(builder, left, row, self._left_stride))
+            for row in base_rows
+        ]
+        row_offsets = [builder.mul(self._left_stride, start.type(row)) for row in range(base_rows.step)]
+        if not shape.is_left_panel:
+            row_offsets[3] = _emit_opaque_copy(builder, row_offsets[3])
+        prefetch_address = cgutils.alloca_once_value(builder, emit_cell_address(builder, prefetch, start, 0))
+        first, last = (
+            emit_address(builder, self._right, index, self._right_stride) for index in (start, stop)
+        )
+        with cgutils.for_range_slice(builder, first, last, first.type(step * self._right_stride)) as (
+            right,
+            _,
+        ):
+            addresses = [builder.load(base) for base in bases]
+            if not shape.is_left_panel:
+                addresses = [_emit_opaque_copy(builder, address) for address in addresses]
+            rows = [builder.add(address, offset) for address in addresses for offset in row_offsets]
+            for word, length in zip(itertools.accumulate(run_lengths, initial=0), run_lengths, strict=False):
+                if -word % RUN_LENGTH < length:  # Once for every four words.
+                    prefetch_line(builder, line := builder.load(prefetch_address))
+                    stride = builder.extract_value(prefetch, 1)
+                    builder.store(
+                        emit_address(builder, line, min(step, RUN_LENGTH), stride), prefetch_address
+                    )
+                self._emit_run(rows[: shape.row_count], right, range(word, word + length))
+            for base, address in zip(bases, addresses, strict=True):
+                builder.store(emit_address(builder, address, step, self._word_stride), base)
+
+    def emit_constants(self, terms: Any, bias: Any) -> list[Vector]:
+        """Emit the sum of two optional rows."""
+        builder = self._builder
+        constants = [cgutils.alloca_once(builder, FLOATS, zfill=True) for _ in self._vector_indexes]
+        for address in (terms, bias):
+            with builder.if_then(cgutils.is_not_null(builder, address)):
+                for constant, value in zip(constants, self._load_row(address, 0), strict=True):
+                    builder.store(builder.fadd(builder.load(constant), value), constant)
+        return [builder.load(constant) for constant in constants]
+
+    def emit_stores(self, constants: list[Vector], addend: Any, output: Any) -> None:
+        """Convert the totals to outputs. addend is None if absent."""
+        builder, column_scales = self._builder, self._load_row(self._right, SCALES_ROW)
+        for row in range(self._shape.row_count):
+            row_scale = self._load_header(row, 0)
+            row_term = self._load_header(row, TERMS_OFFSET) if self._shape.is_left_panel else FLOATS(1.0)
+            for index in self._vector_indexes:
+                value = FLOATS(-0.0)
+                if addend is not None:
+                    value = load_full_vector(builder, emit_cell_address(builder, addend, row, index))
+                value = multiply_add(builder, constants[index], row_term, value)
+                total = builder.bitcast(builder.load(self._totals[row, index]), INTEGERS)
+                product = builder.fmul(builder.sitofp(total, FLOATS), column_scales[index])
+                value = multiply_add(builder, product, row_scale, value)
+                store_full_vector(builder, emit_cell_address(builder, output, row, index), value)
+
+    def _emit_run(self, left_rows: list[Any], right: Any, words: range) -> None:
+        builder, is_int16 = self._builder, self._shape.is_int16
+        columns = [self._load_row(right, HEADER_ROW_COUNT + word) for word in words]
+
+        def add_codes(left: Vector, right: Vector) -> Vector:
+            return _emit_instruction(
+                builder, f"vpadd{'w' if is_int16 else 'b'} $2, $1, $0", "=v,v,v", left, right
+            )
+
+        def add_products(row: int, index: int, left: Vector, right: Vector) -> None:
+            total = self._totals[row, index]
+            builder.store(_emit_products(builder, is_int16, left, right, builder.load(total)), total)
+
+        for row, address in enumerate(left_rows):
+            pair = [
+                _load_word(builder, address, word * self._word_stride) for word in words[:2] if len(words) > 1
+            ]
+            for index in self._vector_indexes if pair else ():
+                sums = add_codes(pair[0], columns[1][index]), add_codes(pair[1], columns[0][index])
+                add_products(row, index, *sums)
+            for position in range(len(pair), len(words)):
+                left = _load_word(builder, address, words[position] * self._word_stride)
+                for index in self._vector_indexes:
+                    add_products(row, index, left, columns[position][index])
+
+    def _load_row(self, address: Any, row: int) -> list[Vector]:
+        offsets = (row * self._right_stride + index * VECTOR_BYTES for index in self._vector_indexes)
+        return [
+            load_full_vector(self._builder, emit_address(self._builder, address, offset, 1))
+            for offset in offsets
+        ]
+
+    def _load_header(self, row: int, offset: int) -> Vector:
+        return _load_word(
+            self._builder, emit_address(self._builder, self._left_scales, row, self._left_stride), offset
+        )
 
 
-def build_int8_microkernel(row_count: int, *, has_pairs: bool, is_left_panel: bool) -> Intrinsic:
+def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
     """Return an intrinsic that computes output = left @ right + terms + bias + addend for one block.
 
     Its arguments are those of `build_microkernel`, without is_bfloat16, except for these:
         left: (address of the first word, address of the first scale, stride between rows).
-        right: the address of the block's first column in an int8 panel.
+        right: the address of the block's first column in an integer panel.
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
     """
-    assert HAS_SEPARATE_ADDERS or not has_pairs
-    cells = [(row, index) for row in range(row_count) for index in _VECTOR_INDEXES]
-    word_stride, total_offset = (
-        (PANEL_STRIDE, OFFSETS_OFFSET) if is_left_panel else (WORD_BYTES, FLOAT32_BYTES)
-    )
+    assert HAS_SEPARATE_ADDERS or max(shape.run_lengths) == 1
 
     @define_intrinsic(void(int64, UniTuple(int64, 3), int64, int64, int64, STRIDED, STRIDED, STRIDED))
     def multiply_block(builder: Any, *arguments: Any) -> None:
         word_count, left, right, terms, bias, addend, output, prefetch = arguments
-        left_words, left_scales, left_stride = cgutils.unpack_tuple(builder, left)
-        left_rows = [emit_address(builder, left_words, row, left_stride) for row in range(row_count)]
-        if not is_left_panel:
-            left_rows = [_emit_opaque_copy(builder, address) for address in left_rows]
+        block = _Block(builder, shape, left, right)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
-        totals = {cell: cgutils.alloca_once(builder, INTEGERS) for cell in cells}
-
-        def emit_scale_address(row: int) -> Any:
-            return emit_address(builder, left_scales, row, left_stride)
-
-        def emit_words(left_offset: Any, right_address: Any, indexes: range) -> None:
-            """Emit the products of one word or of one pair."""
-            columns = [
-                _load_row(builder, right_address, WORDS_OFFSET + index * PANEL_STRIDE) for index in indexes
-            ]
-            for row, address in enumerate(left_rows):
-                words = [
-                    _load_word(builder, builder.add(address, left_offset), index * word_stride)
-                    for index in indexes
-                ]
-                for index in _VECTOR_INDEXES:
-                    factors = words[0], columns[0][index]
-                    if len(indexes) == 2:
-                        factors = (
-                            _emit_byte_sums(builder, words[0], columns[1][index]),
-                            _emit_byte_sums(builder, words[1], columns[0][index]),
-                        )
-                    add_products = _emit_ordered_products if HAS_SEPARATE_ADDERS else add_byte_products
-                    total = add_products(builder, *factors, builder.load(totals[row, index]))
-                    builder.store(builder.bitcast(total, INTEGERS), totals[row, index])
-
-        def emit_depth_loop(start: Any, stop: Any, step: int) -> None:
-            """Emit the products of the words from start to stop, with step words in each iteration."""
-            left_offset = cgutils.alloca_once_value(builder, builder.mul(start, start.type(word_stride)))
-            prefetch_address = cgutils.alloca_once_value(
-                builder, emit_cell_address(builder, prefetch, start, 0)
-            )
-            first, last = (emit_address(builder, right, index, PANEL_STRIDE) for index in (start, stop))
-            with cgutils.for_range_slice(builder, first, last, first.type(step * PANEL_STRIDE)) as (
-                address,
-                _,
-            ):
-                offset = builder.load(left_offset)
-                for index in range(step):
-                    if index % RUN_LENGTH == 0:
-                        prefetch_line(builder, line := builder.load(prefetch_address))
-                        stride = builder.extract_value(prefetch, 1)
-                        builder.store(
-                            emit_address(builder, line, min(step, RUN_LENGTH), stride), prefetch_address
-                        )
-                    is_paired = has_pairs and step > 1 and index % RUN_LENGTH < 2
-                    if not is_paired or index % RUN_LENGTH == 0:
-                        emit_words(offset, address, range(index, index + 1 + is_paired))
-                offset = builder.add(offset, offset.type(step * word_stride))
-                builder.store(offset if is_left_panel else _emit_opaque_copy(builder, offset), left_offset)
-
-        def emit_stores(addend: Any) -> None:
-            epilogue = _Epilogue(is_left_panel, _load_row(builder, right), constants, addend, output)
-            for row in range(row_count):
-                values = [builder.load(totals[row, index]) for index in _VECTOR_INDEXES]
-                epilogue.emit_row(builder, row, emit_scale_address(row), values)
-
-        column_totals = _load_row(builder, right, OFFSETS_OFFSET)
-        for (row, index), total in totals.items():
-            value = builder.bitcast(column_totals[index], INTEGERS)
-            if has_pairs:
-                value = builder.add(
-                    value,
-                    builder.bitcast(_load_word(builder, emit_scale_address(row), total_offset), INTEGERS),
-                )
-            builder.store(value, total)
-        if not is_left_panel:
+        block.emit_initial_totals()
+        if not shape.is_left_panel:
             with builder.if_then(has_addend):
-                for cell in cells:
-                    prefetch_line(builder, emit_cell_address(builder, addend, *cell))
-        for cell in cells:
-            prefetch_line(builder, emit_cell_address(builder, output, *cell))
-
-        if is_left_panel:
-            run_stop = builder.and_(word_count, word_count.type(-RUN_LENGTH))
-            emit_depth_loop(word_count.type(0), run_stop, RUN_LENGTH)
-            emit_depth_loop(run_stop, word_count, 1)
-        else:  # A row has whole groups of 16 words.
-            emit_depth_loop(word_count.type(0), word_count, 2 * RUN_LENGTH if has_pairs else RUN_LENGTH)
-
-        constants = _emit_constants(builder, terms, bias)
-        with builder.if_else(has_addend) as (if_present, if_absent):
-            with if_present:
-                emit_stores(addend)
-            with if_absent:
-                emit_stores(None)
+                block.emit_prefetches(addend)
+        block.emit_prefetches(output)
+        run_stop = builder.and_(word_count, word_count.type(-sum(shape.run_lengths)))
+        block.emit_depth_loop(word_count.type(0), run_stop, shape.run_lengths, prefetch)
+        if shape.is_left_panel:
+            block.emit_depth_loop(run_stop, word_count, (1,), prefetch)
+        constants = block.emit_constants(terms, bias)
+        with builder.if_else(has_addend) as branches:
+            for branch, operand in zip(branches, (addend, None), strict=True):
+                with branch:
+                    block.emit_stores(constants, operand, output)
 
     return multiply_block

@@ -1,4 +1,4 @@
-"""The linear layers' matrix products in int8, on the operands of `int8_operands`."""
+"""The linear layers' matrix products on the operands of `int8_operands` and `int16_operands`."""
 
 import numpy as np
 import numpy.typing as npt
@@ -12,22 +12,30 @@ from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
+    add_rows,
+    get_address,
     round_up,
     slice_columns,
     slice_rows,
 )
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
+    INT16_RUN_LENGTHS,
     RUN_LENGTH,
-    build_int8_microkernel,
+    BlockShape,
+    build_integer_microkernel,
 )
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
+    HEADER_ROW_COUNT,
     PANEL_STRIDE,
     PANEL_WIDTH,
     TERMS_OFFSET,
+    TERMS_ROW,
+    WEIGHT_PANEL_WIDTH,
     WORD_BYTES,
     WORDS_OFFSET,
+    PassOperands,
     count_words,
     get_packed_size,
     get_scale_address,
@@ -35,62 +43,68 @@ from splittune.engine.kernels.products.layouts import (
 )
 from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 
-_BLOCK_HEIGHT = 6 if HAS_AVX512 else 4
+_PLAIN_RUNS = (1,) * RUN_LENGTH
+# The blocks of products with weights. A CPU with separate adders has INT7 operands instead of INT8.
+if HAS_SEPARATE_ADDERS:
+    _BYTE_SHAPE = BlockShape(False, 10, WEIGHT_PANEL_WIDTH, (RUN_LENGTH,))
+    _INT16_SHAPE = BlockShape(True, 10, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
+else:
+    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 4, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
+    _INT16_SHAPE = BlockShape(True, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
+_BYTE_BLOCK_HEIGHT, _INT16_BLOCK_HEIGHT = _BYTE_SHAPE.row_count, _INT16_SHAPE.row_count
 _INT7_BLOCK_HEIGHT = 5
 _GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
 _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
 # In bytes per word: the blocks of half of a strip cover one panel and its header.
 _PREFETCH_STRIDE = PANEL_STRIDE * 2 * _INT7_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
 
-# Blocks with one row less fit any number of rows. Only a CPU with separate adders has INT7 operands.
-_multiply_block, _multiply_short_block, _multiply_int7_block, _multiply_short_int7_block = (
-    build_int8_microkernel(height - shortfall, has_pairs=has_pairs, is_left_panel=False)
-    for height, has_pairs in ((_BLOCK_HEIGHT, False), (_INT7_BLOCK_HEIGHT, HAS_SEPARATE_ADDERS))
+# Blocks with one row less fit any large number of rows.
+_multiply_byte_block, _multiply_short_byte_block, _multiply_int16_block, _multiply_short_int16_block = (
+    build_integer_microkernel(shape._replace(row_count=shape.row_count - shortfall))
+    for shape in (_BYTE_SHAPE, _INT16_SHAPE)
     for shortfall in (0, 1)
 )
-_multiply_gradient_block = build_int8_microkernel(_GRADIENT_BLOCK_HEIGHT, has_pairs=False, is_left_panel=True)
-_multiply_int7_gradient_block, _multiply_last_int7_gradient_block = (
-    build_int8_microkernel(height, has_pairs=HAS_SEPARATE_ADDERS, is_left_panel=True)
+_multiply_tall_gradient_block, _multiply_gradient_block = (
+    build_integer_microkernel(
+        BlockShape(False, height, BLOCK_WIDTH, (2, 1, 1) if HAS_SEPARATE_ADDERS else _PLAIN_RUNS, True)
+    )
     for height in (_INT7_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)  # A panel has 12 * 5 + 4 columns.
 )
 
 
 @compile_kernel
 def _multiply_panel(
-    inputs: Matrix,
+    operands: PassOperands,
     depth_start: int,
     panel: int,
-    constants: tuple[int, int],
-    addend: Matrix,
-    outputs: Matrix,
+    bias: int,
+    has_terms: bool,
     prefetch: tuple[int, int],
 ) -> None:
-    """Compute 64 columns of outputs over one depth block. constants has two rows to add, or zeros.
+    """Compute 64 columns of outputs over one depth block. bias is optional.
 
     prefetch is the address and the size of memory that the blocks together prefetch, at an even rate.
     """
-    word_count = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH) // WORD_BYTES
-    left, scales = inputs.address + depth_start, get_scale_address(inputs, 0, depth_start)
-    is_int7 = HAS_SEPARATE_ADDERS and inputs.element_type == ElementType.INT7
-    block_height = _INT7_BLOCK_HEIGHT if is_int7 else _BLOCK_HEIGHT
+    inputs, addend, outputs = operands
+    depth = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH)
+    word_count, is_int16 = count_words(depth, inputs.element_type), inputs.element_type == ElementType.INT16
+    left, scales = get_address(inputs, 0, depth_start), get_scale_address(inputs, 0, depth_start)
+    block_height = _INT16_BLOCK_HEIGHT if is_int16 else _BYTE_BLOCK_HEIGHT
     block_count = (inputs.row_count + block_height - 1) // block_height
     full_count = inputs.row_count - block_count * (block_height - 1)  # The other blocks are short.
-    prefetch_address, prefetch_stride = (
-        prefetch[0],
-        min(
-            VECTOR_BYTES // RUN_LENGTH,
-            prefetch[1] // (block_count * word_count * PANEL_WIDTH // BLOCK_WIDTH) + 1,
-        ),
-    )
-    for offset in range(0, PANEL_STRIDE, BLOCK_WIDTH * FLOAT32_BYTES):
+    prefetch_address, prefetch_bytes = prefetch
+    total_word_count = block_count * word_count * (PANEL_WIDTH // WEIGHT_PANEL_WIDTH)
+    prefetch_stride = min(VECTOR_BYTES // RUN_LENGTH, prefetch_bytes // total_word_count + 1)
+    panel_stride = WEIGHT_PANEL_WIDTH * WORD_BYTES
+    for offset in range(0, PANEL_STRIDE, panel_stride):
         row = 0
         for index in range(block_count):
             arguments = (
                 word_count,
                 (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
-                panel + offset,
-                constants[0] + offset if constants[0] else 0,
-                constants[1] + offset if constants[1] else 0,
+                panel,
+                panel + TERMS_ROW * panel_stride if has_terms else 0,
+                bias + offset if bias else 0,
                 (
                     addend.address + row * addend.row_stride + offset if addend.address else 0,
                     addend.row_stride,
@@ -99,36 +113,54 @@ def _multiply_panel(
                 (prefetch_address, prefetch_stride),
             )
             is_full = index < full_count
-            if is_int7 and is_full:
-                _multiply_int7_block(*arguments)
-            elif is_int7:
-                _multiply_short_int7_block(*arguments)
+            if is_int16 and is_full:
+                _multiply_int16_block(*arguments)
+            elif is_int16:
+                _multiply_short_int16_block(*arguments)
             elif is_full:
-                _multiply_block(*arguments)
+                _multiply_byte_block(*arguments)
             else:
-                _multiply_short_block(*arguments)
+                _multiply_short_byte_block(*arguments)
             row += block_height - 1 + is_full
             prefetch_address += word_count * prefetch_stride
+        panel += (HEADER_ROW_COUNT + word_count) * panel_stride
 
 
 @compile_kernel
-def multiply_rows(inputs: Matrix, weights: int, outputs: Matrix) -> None:
-    """Set outputs = inputs @ weights. Rows of outputs are padded to whole panels."""
-    depth, panel = inputs.column_count, weights
+def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+    """See `dispatch.multiply_passes`. The outputs of plus also get the weights' terms."""
+    depth, panel = plus.inputs.column_count, weights
+    pass_count = 2 if difference.inputs.address else 1
+    adds_plus_last = depth > DEPTH_BLOCK_SIZE and difference.addend.address == plus.outputs.address
+    if adds_plus_last:
+        difference = PassOperands(difference.inputs, ABSENT_MATRIX, difference.outputs)
     for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
         block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
-        panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, inputs.element_type)
-        for column in range(0, outputs.column_count, PANEL_WIDTH):
-            columns = slice_columns(outputs, column, PANEL_WIDTH)
-            addend, prefetch = columns if depth_start else ABSENT_MATRIX, (panel + panel_bytes, panel_bytes)
-            _multiply_panel(inputs, depth_start, panel, (0, 0), addend, columns, prefetch)
+        panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, plus.inputs.element_type)
+        prefetch_bytes = panel_bytes // pass_count
+        for column in range(0, plus.outputs.column_count, PANEL_WIDTH):
+            for index in range(pass_count):
+                inputs, addend, outputs = difference if index else plus
+                addend = outputs if depth_start else addend
+                addend = slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend
+                _multiply_panel(
+                    PassOperands(inputs, addend, slice_columns(outputs, column, PANEL_WIDTH)),
+                    depth_start,
+                    panel,
+                    bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
+                    index == 0,
+                    (panel + panel_bytes + index * prefetch_bytes, prefetch_bytes),
+                )
+            if adds_plus_last and depth_start + DEPTH_BLOCK_SIZE >= depth:
+                add_rows(
+                    slice_columns(plus.outputs, column, PANEL_WIDTH),
+                    slice_columns(difference.outputs, column, PANEL_WIDTH),
+                )
             panel += panel_bytes
 
 
 @compile_kernel
-def accumulate_gradient(
-    operands: npt.NDArray[np.int64], element_type: ElementType, total: Matrix, is_initialized: bool
-) -> None:
+def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initialized: bool) -> None:
     """Like `float_products.accumulate_gradient`, for results of `int8_operands.pack_columns`."""
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
@@ -164,13 +196,10 @@ def accumulate_gradient(
                         (address, strip.row_stride),
                         (prefetch, prefetch_stride),
                     )
-                    if not HAS_SEPARATE_ADDERS or element_type == ElementType.INT8:
-                        _multiply_gradient_block(*arguments)
-                        row += _GRADIENT_BLOCK_HEIGHT
-                    elif row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:
-                        _multiply_int7_gradient_block(*arguments)
+                    if HAS_SEPARATE_ADDERS and row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:
+                        _multiply_tall_gradient_block(*arguments)
                         row += _INT7_BLOCK_HEIGHT
                     else:
-                        _multiply_last_int7_gradient_block(*arguments)
+                        _multiply_gradient_block(*arguments)
                         row += _GRADIENT_BLOCK_HEIGHT
                     prefetch += word_count * prefetch_stride

@@ -2,28 +2,35 @@
 
 A packed matrix is a sequence of panels of 64 columns. A panel is a sequence of rows of 64 words (see
 `microkernel`), so a product reads it sequentially. Packed weights repeat that layout for each
-DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches. See `int8_operands` for int8.
+DEPTH_BLOCK_SIZE rows, which keeps a product's working set within the caches.
+
+An integer row holds its words, padded to whole groups of 64 values, and then a float32 scale and an int32
+initial total for each DEPTH_BLOCK_SIZE values. An integer panel starts with HEADER_ROW_COUNT rows. A panel of
+integer weights consists of narrower ones, of WEIGHT_PANEL_WIDTH columns each.
 """
 
 from typing import NamedTuple
 
-from splittune.engine.kernels.codegen.compilation import compile_inline
+from splittune.engine.kernels.codegen.compilation import HAS_AVX512, compile_inline
 from splittune.engine.kernels.codegen.elements import (
     FLOAT32_BYTES,
     ElementType,
     get_element_size,
-    has_byte_codes,
+    has_integer_codes,
 )
-from splittune.engine.kernels.codegen.matrices import Matrix, round_up
+from splittune.engine.kernels.codegen.matrices import Matrix, get_address, round_up
 from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES
 
 PANEL_WIDTH = 64
 DEPTH_BLOCK_SIZE = 512
 WORD_BYTES = 4
 PANEL_STRIDE = PANEL_WIDTH * WORD_BYTES
-# The rows of an int8 panel: float32 scales, int32 initial totals, float32 terms, and then the words.
-OFFSETS_OFFSET, TERMS_OFFSET, WORDS_OFFSET = PANEL_STRIDE, 2 * PANEL_STRIDE, 3 * PANEL_STRIDE
-_ROW_HEADER_BYTES = 2 * FLOAT32_BYTES  # For each depth block of an int8 row: a scale and an initial total.
+WEIGHT_PANEL_WIDTH = 2 * LANE_COUNT if HAS_AVX512 else LANE_COUNT  # Two registers (journal/1431).
+# The header of an integer panel: float32 scales, int32 initial totals and float32 terms.
+SCALES_ROW, TOTALS_ROW, TERMS_ROW, HEADER_ROW_COUNT = range(4)
+TOTALS_OFFSET, TERMS_OFFSET = TOTALS_ROW * PANEL_STRIDE, TERMS_ROW * PANEL_STRIDE
+WORDS_OFFSET = HEADER_ROW_COUNT * PANEL_STRIDE
+_ROW_HEADER_BYTES = 2 * FLOAT32_BYTES
 
 
 class PassOperands(NamedTuple):
@@ -43,15 +50,15 @@ def get_row_capacity(row_count: int) -> int:
 def get_row_stride(column_count: int, element_type: ElementType) -> int:
     """Return an operand's row stride. An extra cache line keeps a block's rows in different cache sets."""
     block_count = round_up(column_count, DEPTH_BLOCK_SIZE) // DEPTH_BLOCK_SIZE
-    scale_bytes = (block_count if has_byte_codes(element_type) else 1) * _ROW_HEADER_BYTES
+    scale_bytes = (block_count if has_integer_codes(element_type) else 1) * _ROW_HEADER_BYTES
     value_bytes = round_up(column_count, PANEL_WIDTH) * get_element_size(element_type)
     return value_bytes + round_up(scale_bytes, VECTOR_BYTES)
 
 
 @compile_inline
 def get_scale_address(matrix: Matrix, row: int, column: int) -> int:
-    """Return the address of the scale of a value in an int8 row."""
-    scales_address = matrix.address + row * matrix.row_stride + round_up(matrix.column_count, PANEL_WIDTH)
+    """Return the address of the scale of a value in an integer row. The initial total follows it."""
+    scales_address = get_address(matrix, row, round_up(matrix.column_count, PANEL_WIDTH))
     return scales_address + column // DEPTH_BLOCK_SIZE * _ROW_HEADER_BYTES
 
 
@@ -64,16 +71,16 @@ def count_words(depth: int, element_type: ElementType) -> int:
 def get_packed_size(row_count: int, column_count: int, element_type: ElementType) -> int:
     """Return the size in bytes of a packed matrix."""
     panel_bytes = count_words(row_count, element_type) * PANEL_STRIDE + (
-        WORDS_OFFSET if has_byte_codes(element_type) else 0
+        WORDS_OFFSET if has_integer_codes(element_type) else 0
     )
     return round_up(column_count, PANEL_WIDTH) // PANEL_WIDTH * panel_bytes
 
 
 @compile_inline
 def get_weights_size(depth: int, column_count: int, element_type: ElementType) -> int:
-    """Return the size in bytes of packed weights. In int8, the depth is padded to whole groups."""
+    """Return the size in bytes of packed weights. With integers, the depth is padded to whole groups."""
     block_count, remainder = divmod(
-        round_up(depth, PANEL_WIDTH if has_byte_codes(element_type) else 1), DEPTH_BLOCK_SIZE
+        round_up(depth, PANEL_WIDTH if has_integer_codes(element_type) else 1), DEPTH_BLOCK_SIZE
     )
     size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
     return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)

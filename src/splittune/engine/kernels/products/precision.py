@@ -7,6 +7,7 @@ from splittune.engine.kernels.codegen.compilation import HAS_AVX2, HAS_NATIVE_BF
 from splittune.engine.kernels.codegen.elements import ElementType
 
 Precision = Literal["auto", "float32"]
+BYTE_TYPE = ElementType.INT7 if HAS_SEPARATE_ADDERS else ElementType.INT8  # See journal/0280.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,8 +25,9 @@ def select_product_types(precision: Precision) -> ProductTypes:
     if precision == "float32" or not HAS_AVX2:
         return ProductTypes()
     return ProductTypes(
-        name="int8",
-        backward=ElementType.INT7 if HAS_SEPARATE_ADDERS else ElementType.INT8,  # See journal/0280.
+        name="int16",
+        forward=ElementType.INT16,
+        backward=BYTE_TYPE,
         derivatives=ElementType.BFLOAT16,
         muon=ElementType.BFLOAT16 if HAS_NATIVE_BFLOAT16 else ElementType.FLOAT32,
     )

@@ -13,6 +13,7 @@ from splittune.engine.kernels.codegen.matrices import (
     add_rows,
     clear_matrix,
     combine_rows,
+    copy_matrix,
 )
 from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
 from splittune.engine.kernels.products import dispatch
@@ -35,7 +36,8 @@ class Opcode(IntEnum):
     LOAD = auto()  # plus, minus - plus
     ADD = auto()  # source, totals
     SUM = auto()  # two terms, their sum
-    ROUND = auto()  # source, [subtrahend], their difference in the type of a product
+    ROUND = auto()  # source, [subtrahend], [factors], the result in the type of a product
+    SAMPLE = auto()  # source, its copy in Region.SAMPLES
     ROW_NORMS = auto()  # source, the norm of each row
     NORM = auto()  # inputs, weight, [bias], outputs
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
@@ -51,9 +53,8 @@ class Opcode(IntEnum):
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     CLIP = auto()  # gradients, [row weights]
     # These work on the whole microbatch.
-    MULTIPLY = auto()  # packed weights, inputs, outputs
-    # packed weights, [bias], then inputs, [addend] and outputs of the plus pass and of the difference
-    MULTIPLY_PASSES = auto()
+    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
+    MULTIPLY = auto()
     PACK_INPUTS = auto()  # source, packed
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
 
@@ -65,6 +66,7 @@ class Region(IntEnum):
     SCRATCH = 1  # Belongs to a thread, and is valid during one stage.
     SAVED = 2  # Belongs to a microbatch, and is valid until the weights' gradients are complete.
     VECTOR_GRADIENTS = 3
+    SAMPLES = 4  # Exists only during calibration.
 
 
 class Code(NamedTuple):
@@ -75,6 +77,7 @@ class Code(NamedTuple):
     stage_starts: npt.NDArray[np.int64]  # Indexes into opcodes; the last is len(opcodes).
     clip_indexes: npt.NDArray[np.int64]  # For each instruction, the number of earlier CLIP instructions.
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
+    samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
     head_count: int
     head_size: int
@@ -98,7 +101,7 @@ class Microbatch(NamedTuple):
 class _Rows(NamedTuple):
     """The rows of a microbatch on which an instruction works."""
 
-    region_addresses: tuple[int, int, int, int]
+    region_addresses: tuple[int, int, int, int, int]
     capacity: int
     start: int
     stop: int
@@ -138,7 +141,10 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.SUM:
         combine_rows(first, second, 1.0, third)
     elif opcode == Opcode.ROUND:
-        dispatch.round_rows(first, second, third, workspace)
+        dispatch.round_rows(first, second, third, fourth, workspace)
+    elif opcode == Opcode.SAMPLE:
+        if code.samples_address[0]:
+            copy_matrix(first, second)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
     elif opcode == Opcode.NORM:
@@ -170,8 +176,6 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         size = clipping.clip_gradients(first, second, code.max_gradient_sizes[clip_index])
         microbatch.gradient_sizes[tokens, clip_index] = size
     elif opcode == Opcode.MULTIPLY:
-        dispatch.multiply_rows(second, first.address, third)
-    elif opcode == Opcode.MULTIPLY_PASSES:
         difference = PassOperands(
             _resolve_operand(code.operands[index, 5], rows),
             _resolve_operand(code.operands[index, 6], rows),
@@ -208,7 +212,13 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
     Consecutive instructions that need not see all rows run together on a few, so their operands stay cached.
     """
     row_count, capacity = len(microbatch.segment_lengths), get_row_capacity(len(microbatch.segment_lengths))
-    regions = 0, scratch, microbatch.saved_address, microbatch.vector_gradients.address
+    regions = (
+        0,
+        scratch,
+        microbatch.saved_address,
+        microbatch.vector_gradients.address,
+        code.samples_address[0],
+    )
     workspace = scratch + capacity * code.scratch_bytes_per_row
     if stage == 0:
         clear_matrix(microbatch.vector_gradients)

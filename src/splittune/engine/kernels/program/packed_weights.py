@@ -7,6 +7,7 @@ import numpy as np
 
 from splittune.engine.kernels.codegen.elements import (
     FLOAT32_BYTES,
+    ElementType,
 )
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
@@ -16,6 +17,7 @@ from splittune.engine.kernels.codegen.matrices import (
 )
 from splittune.engine.kernels.products.layouts import PANEL_WIDTH, get_weights_size
 from splittune.engine.kernels.products.precision import ProductTypes
+from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.instructions import ABSENT, Operand
 from splittune.engine.kernels.program.interpreter import Region
 from splittune.job.architecture import Architecture
@@ -27,6 +29,7 @@ class BlockLocation(NamedTuple):
 
     forward: Matrix = ABSENT_MATRIX
     backward: Matrix = ABSENT_MATRIX
+    calibration: Matrix = ABSENT_MATRIX  # Of the forward copy.
     unpacked: Matrix = ABSENT_MATRIX  # The only copy of a vector tile.
 
     def list_fields(self) -> list[int]:
@@ -51,6 +54,8 @@ class PackedWeights:
         self.forward_matrices: dict[str, Operand] = {}
         self.backward_matrices: dict[str, Operand] = {}
         self._allocate_matrices([name for name, shape in self.shapes.items() if len(shape) == 2])
+        calibrated_names = self.forward_matrices if types.forward == ElementType.INT16 else ()
+        self.calibration = Calibration({name: self.shapes[name][1] for name in calibrated_names})
 
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
         self._rotation = compute_rotation(architecture, np.arange(self.max_note_length))
@@ -84,6 +89,7 @@ class PackedWeights:
         return BlockLocation(
             forward=locate_copy(self.forward_matrices[name], columns, rows),
             backward=locate_copy(self.backward_matrices[name], rows, columns),
+            calibration=self.calibration.view_constants(name, columns),
         )
 
     def locate_vectors(self, columns: slice) -> BlockLocation:

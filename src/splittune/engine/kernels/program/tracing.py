@@ -8,6 +8,7 @@ import numpy as np
 
 from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
+from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
 from splittune.engine.kernels.program.instructions import (
     ABSENT,
     Instruction,
@@ -23,7 +24,7 @@ from splittune.model.definition import run_back
 # stage starts only when all weights that it reads have arrived.
 _FORWARD_STAGE_WEIGHT_COUNT = 3_000_000
 _BACKWARD_STAGE_WEIGHT_COUNT = 3_000_000
-_PRODUCT_ADDENDS = 3, 6  # Among the operands of Opcode.MULTIPLY_PASSES.
+_PRODUCT_ADDENDS = 3, 6  # Among the operands of Opcode.MULTIPLY.
 
 
 @dataclass(frozen=True)
@@ -97,6 +98,7 @@ class Trace:
             stage_starts=np.cumsum([0, *map(len, self._stages)]),
             clip_indexes=is_clip.cumsum() - is_clip,
             max_gradient_sizes=np.full(is_clip.sum(), np.inf),
+            samples_address=weights.calibration.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             head_count=self.architecture.head_count,
             head_size=self.architecture.head_size,
@@ -111,8 +113,7 @@ class Trace:
             weights.shapes[weight_name],
             weights.forward_matrices[weight_name],
         )
-        plus = self._emit_rounding(inputs.plus, ABSENT, matrix.element_type)
-        difference = self._emit_rounding(inputs.minus, inputs.plus, matrix.element_type)
+        plus, difference = self._emit_forward_rounding(weight_name, inputs)
         input_norms = ABSENT
         if self.architecture.has_gated_mlp and name.endswith("mlp_output"):
             input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
@@ -120,7 +121,7 @@ class Trace:
         self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
         outputs, bias = _create_value(output_width), weights.get_vector(f"{name}.bias")
         operands = plus, ABSENT, outputs.plus, difference, outputs.plus, outputs.minus
-        self._emit_instruction(Opcode.MULTIPLY_PASSES, matrix, bias, *operands)
+        self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands)
         outputs.product = self._stages[-1][-1]
         self._stage_weight_count += input_width * output_width
 
@@ -240,19 +241,21 @@ class Trace:
         matrix, factor = self._weights.backward_matrices[f"{name}.weight"], gradients
         if matrix.element_type != gradients.element_type:
             factor = Operand(gradients.width, matrix.element_type)
-            factor = self._emit_once(Opcode.ROUND, gradients, ABSENT, factor)
+            factor = self._emit_once(Opcode.ROUND, gradients, ABSENT, ABSENT, factor)
         # Clipping changes the gradients in place, so a product that reads them directly comes first.
         if is_product_first := factor is gradients:
-            self._emit_instruction(Opcode.MULTIPLY, matrix, factor, input_gradients)
+            self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         is_gated = self.architecture.has_gated_mlp and ".mlp_" in name
         if is_gated and name.endswith("mlp_output"):  # Its gradients are also those of the residual stream.
-            gradients = self._emit_instruction(Opcode.ROUND, gradients, ABSENT, Operand(gradients.width))
+            gradients = self._emit_instruction(
+                Opcode.ROUND, gradients, ABSENT, ABSENT, Operand(gradients.width)
+            )
         if is_gated or name.endswith(("head", "attention_input")):
             self._emit_clipping(gradients, input_norms, is_propagated=False)
         bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
         packed = self._emit_packing(gradients, matrix.element_type, bias_gradient)
         if not is_product_first:
-            self._emit_instruction(Opcode.MULTIPLY, matrix, factor, input_gradients)
+            self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         return packed
 
     def _limit_stage(self, max_weight_count: int) -> None:
@@ -285,10 +288,17 @@ class Trace:
             self._emit_instruction(Opcode.ADD, gradients, bias_gradient)
         return self._reusable_results[key]
 
-    def _emit_rounding(self, source: Operand, subtrahend: Operand, element_type: ElementType) -> Operand:
-        if subtrahend is ABSENT and element_type == source.element_type:
-            return source
-        return self._emit_instruction(Opcode.ROUND, source, subtrahend, Operand(source.width, element_type))
+    def _emit_forward_rounding(self, weight_name: str, inputs: _Value) -> tuple[Operand, Operand]:
+        """Return the left operands of the plus pass and of the difference."""
+        calibration, element_type = self._weights.calibration, self._weights.types.forward
+        centers, factors = (calibration.get_row(weight_name, row) for row in (CENTERS_ROW, INPUT_FACTORS_ROW))
+        plus, difference = inputs.plus, Operand(inputs.plus.width, element_type)
+        if centers is not ABSENT:
+            self._emit_instruction(Opcode.SAMPLE, plus, calibration.get_samples(weight_name))
+            plus = self._emit_instruction(
+                Opcode.ROUND, plus, centers, factors, Operand(plus.width, element_type)
+            )
+        return plus, self._emit_instruction(Opcode.ROUND, inputs.minus, inputs.plus, factors, difference)
 
     def _emit_clipping(
         self, gradients: Operand, row_weights: Operand = ABSENT, *, is_propagated: bool

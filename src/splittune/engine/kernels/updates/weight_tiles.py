@@ -9,6 +9,7 @@ from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     clear_matrix,
     copy_matrix,
@@ -39,9 +40,9 @@ REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPAC
 
 # The offsets of five matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
 _WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
-    index * len(Matrix._fields) for index in range(8)
+    index * len(Matrix._fields) for index in range(9)
 )
-_FORWARD_COPY, _BACKWARD_COPY, _UNPACKED_COPY = _BLOCK_LOCATION
+_FORWARD_COPY, _BACKWARD_COPY, _CALIBRATION, _UNPACKED_COPY = _BLOCK_LOCATION
 
 
 class WeightTiles(NamedTuple):
@@ -147,9 +148,10 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     if committed_version > version:
         return False
     for start in (_FORWARD_COPY, _BACKWARD_COPY):
-        target = read_matrix(tiles.locations, index, start)
+        target, is_forward = read_matrix(tiles.locations, index, start), start == _FORWARD_COPY
+        calibration = read_matrix(tiles.locations, index, _CALIBRATION) if is_forward else ABSENT_MATRIX
         if target.address:
-            pack_weights(staged, start == _FORWARD_COPY, target.address, target.element_type, scratch)
+            pack_weights(staged, is_forward, calibration, target.address, target.element_type, scratch)
     unpacked = read_matrix(tiles.locations, index, _UNPACKED_COPY)
     if unpacked.address:
         copy_matrix(staged, unpacked)
