@@ -27,6 +27,8 @@ def build_status(zones, missing_step_count=0):
         state=JobState.TRAINING,
         servers=servers,
         copy_count=3,
+        min_copy_count=2,
+        min_zone_count=1,
         checkpoints=[],
         gap_confirming_member_ids=["stopped"],
     )
@@ -73,3 +75,18 @@ def test_each_checkpoint_needs_its_copies(holder_ids, expected_blockers):
     ]
 
     assert list_removal_blockers(status, build_holders([["0", "1", "2"]]), ["stopped"]) == expected_blockers
+
+
+@pytest.mark.parametrize(
+    ("zones", "policy", "expected_blocker"),
+    [
+        ("aa", (3, 1), "the step history has copy_count=2; expected 3"),
+        ("aaa", (3, 2), "the step history is only in zone='a'"),
+    ],
+)
+def test_copies_must_meet_the_policy_before_the_pool_has_noticed_a_failure(zones, policy, expected_blocker):
+    status = build_status(zones)
+    status.min_copy_count, status.min_zone_count = policy
+    holders = build_holders([[server.member_id for server in status.servers]])
+
+    assert list_removal_blockers(status, holders, ["stopped"]) == [expected_blocker]

@@ -23,7 +23,7 @@ def list_removal_blockers(
     running_ids = {s.member_id for s in status.servers if s.figures} | {*history_holders.answering_member_ids}
     blockers = [f"{member_id} is still running" for member_id in sorted(running_ids & {*member_ids})]
     others = [server for server in status.servers if server.member_id not in member_ids and server.figures]
-    policy = get_attainable_policy(server.zone for server in others).raise_to(DurabilityPolicy(1, 1))
+    policy = get_attainable_policy(server.zone for server in others).raise_to(_get_policy(status))
     members = [(s.zone, s.figures) for s in others if s.figures and s.state == MemberState.SERVING]
     missing_counts = [f.missing_step_count for _, f in members if f.missing_step_count is not None]
     groups = ([s.zone for s in others if s.member_id in group] for group in history_holders.groups)
@@ -68,7 +68,7 @@ def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> li
     """Return a warning if the stop of member_ids will suspend training, or else those about copies."""
     running_zones = {server.member_id: server.zone for server in status.servers if server.figures}
     zones = [zone for member_id, zone in running_zones.items() if member_id not in member_ids]
-    policy = DurabilityPolicy(status.min_copy_count or 0, status.min_zone_count or 0)
+    policy = _get_policy(status)
     if 0 < len(zones) < len(running_zones) and not is_durable(zones, policy):
         return [
             f"the pool acks only with {policy.describe()}, and their stop leaves "
@@ -77,3 +77,7 @@ def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> li
         ]
     kinds = WarningKind.POLICY_UNMET, WarningKind.LOW_COPY_COUNT, WarningKind.MISSING_HISTORY
     return [warning.message for warning in status.warnings if warning.kind in kinds]
+
+
+def _get_policy(status: PoolStatus) -> DurabilityPolicy:
+    return DurabilityPolicy(status.min_copy_count or 1, status.min_zone_count or 1)
