@@ -75,6 +75,8 @@ def test_pool_without_any_log_entry_is_recovered_into_an_empty_store():
         await recover_store(simulation, allows_loss=True)
 
         start_servers(simulation, simulation.names)
+        await asyncio.sleep(5)
+        await simulation.shrink_pool("s0", 2)  # The policy was lost with the store.
         await simulation.check_promises()
 
     simulation.run(recover_pool)

@@ -13,9 +13,11 @@ from splittune.replication.lineage.read_quorum import select_survivor_reads
 from tests.simulation.harness import Simulation
 from tests.simulation.history.test_history_handover import stop_servers
 from tests.simulation.history.test_history_shares import add_server
+from tests.simulation.lineage.test_histories import recover_store
 from tests.simulation.membership.test_planned_stops import create_pool
+from tests.simulation.rollbacks import start_servers
 from tests.simulation.storage.test_copies import assert_no_commit
-from tests.simulation.storage.test_disk_monitoring import break_disk, restart_without_disks
+from tests.simulation.storage.test_disk_monitoring import become_idle, break_disk, restart_without_disks
 from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
 
 
@@ -171,6 +173,41 @@ def test_operator_lowers_and_raises_the_copy_count():
         simulation.cut_power(["s2"])
         await assert_refusal(simulation, "s0", "3 copies")
         simulation.start_server("s2")
+
+
+@pytest.mark.parametrize("is_idle", [False, True])
+def test_recovery_keeps_a_policy_that_only_the_record_has(is_idle):
+    simulation = Simulation(6, min_copies=2)
+
+    @run_after_warm_up(simulation)
+    async def raise_policy_and_recover():
+        if is_idle:
+            await become_idle(simulation)
+        simulation.cut_power(["s1", "s2"])  # So no manifest has the new policy.
+        await set_policy(simulation, "s0", min_copies=3)
+        await recover_store(simulation, is_erased=False)
+        simulation.is_idle = False
+        start_servers(simulation, simulation.names)
+        await simulation.wait_for_full_pool()
+        simulation.cut_power(["s2"])
+        await assert_refusal(simulation, "s0", "3 copies")
+        simulation.start_server("s2")
+
+
+def test_pool_that_is_recovered_without_a_round_or_a_record_has_the_default_policy():
+    simulation = Simulation(7)
+
+    async def recover_new_pool():
+        simulation.cut_power(["s2"])
+        await asyncio.sleep(5)
+        await recover_store(simulation, ["s2"], allows_loss=True)
+        start_servers(simulation, ["s0", "s1"])
+        await asyncio.sleep(20)
+        assert not simulation.record.members
+        simulation.start_server("s2")
+        await simulation.check_promises()
+
+    simulation.run(recover_new_pool)
 
 
 def test_single_server_needs_each_copy_that_its_pool_has_had():

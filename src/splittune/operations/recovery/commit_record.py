@@ -18,6 +18,7 @@ import msgspec
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.operations.recovery.log_report import LogReport
 from splittune.protocol.control import RecordRollback
+from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.replication.adapters.metadata.previous_pools import (
     PreviousPool,
     check_pools_stopped,
@@ -88,8 +89,9 @@ async def recover_record(
     )
     if manifest:
         record = _commit_logged_rounds(record, manifest, reports, tile_sizes)
-    elif stored:
-        record = msgspec.structs.replace(record, policy=stored.policy)
+    else:
+        record = msgspec.structs.replace(record, policy=stored.policy if stored else DEFAULT_POOL_POLICY)
+    record = _adopt_later_policy(record, old_records)
 
     _check_job(record, reports, old_records, allows_loss=allows_loss)
     abandoned = [old for old in old_records if _has_lost_commits(old, record, reports, tile_sizes)]
@@ -137,6 +139,17 @@ async def recover_record(
         value = await _replace_record(metadata, value, incomplete)
         await retire_pools(previous_pools, record.history_id)
     await _replace_record(metadata, value, record)
+    return record
+
+
+def _adopt_later_policy(record: PoolRecord, old_records: Sequence[PoolRecord]) -> PoolRecord:
+    """A change of the policy reaches the logs only with the next round, which a paused pool does not run."""
+    for old in sorted(old_records, key=lambda old: old.epoch):
+        is_later = old.pool_id == record.pool_id and old.epoch > record.commit_epoch
+        if old.policy and is_later and record.contains_record(old):
+            record = msgspec.structs.replace(
+                record, policy=old.policy, peak_member_count=old.peak_member_count
+            )
     return record
 
 
