@@ -10,7 +10,7 @@ from contextlib import nullcontext
 from itertools import combinations, permutations, product
 from unittest import mock
 
-from splittune.protocol.durability import is_durable
+from splittune.protocol.durability import get_attainable_policy, is_durable
 from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
@@ -258,7 +258,7 @@ LASTING_FAULTS = [fail_bulk_links, fail_bulk_links, lose_large_swaps, hang_disk]
 
 def can_lose_any_server(simulation):
     zones = [simulation.zones[name] for name in simulation.names]
-    policy = simulation.policy.grow_to(zones).current
+    policy = simulation.policy.grow_to(get_attainable_policy(zones)).current
     return all(is_durable(others, policy) for others in combinations(zones, len(zones) - 1))
 
 

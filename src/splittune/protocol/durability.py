@@ -46,9 +46,8 @@ class PoolPolicy(msgspec.Struct, frozen=True):
     current: DurabilityPolicy  # The members of every epoch meet it.
     configured: DurabilityPolicy
 
-    def grow_to(self, member_zones: Iterable[str]) -> "PoolPolicy":
-        reached = self.configured.lower_to(get_attainable_policy(member_zones))
-        return PoolPolicy(self.current.raise_to(reached), self.configured)
+    def grow_to(self, limit: DurabilityPolicy) -> "PoolPolicy":
+        return PoolPolicy(self.current.raise_to(self.configured.lower_to(limit)), self.configured)
 
     def shrink_to(self, limit: DurabilityPolicy) -> "PoolPolicy":
         return PoolPolicy(self.current.lower_to(limit), self.configured)

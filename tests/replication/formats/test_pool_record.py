@@ -7,7 +7,15 @@ import pytest
 
 import splittune
 from splittune.protocol.durability import DEFAULT_POOL_POLICY, DurabilityPolicy, PoolPolicy
-from splittune.replication.formats.pool_record import Holder, Manifest, Recovery, decode_record, encode_record
+from splittune.replication.formats.pool_record import (
+    Holder,
+    Manifest,
+    PoolRecord,
+    Recovery,
+    decode_record,
+    encode_record,
+)
+from splittune.replication.interface import MemberInfo
 from tests.replication.rounds.test_plan import SETTINGS
 
 # Written by release 0.1.0.
@@ -41,8 +49,8 @@ def test_released_record_and_manifest_keep_their_encodings():
     ("zones", "fields", "current", "configured"),
     [
         ("aaaaa", {}, (3, 1), (3, 2)),
-        ("aaa", {}, (2, 1), (2, 2)),
-        ("aab", {}, (2, 2), (2, 2)),
+        ("aaa", {}, (2, 1), (3, 2)),
+        ("aab", {}, (2, 2), (3, 2)),
         ("aaa", {"peak_member_count": 24}, (3, 1), (3, 2)),
         ("aaa", {"peak_member_count": 6, "stopped_zone_member_ids": ("s3",)}, (3, 2), (3, 2)),
         ("a", {}, (1, 1), (3, 2)),
@@ -56,6 +64,33 @@ def test_released_pool_keeps_what_it_has(zones, fields, current, configured):
 
     assert stored.policy == PoolPolicy(DurabilityPolicy(*current), DurabilityPolicy(*configured))
     assert not stored.stopped_zone_member_ids
+
+
+def create_members(zones):
+    return tuple(
+        MemberInfo(member_id=f"s{index}", incarnation="i", peer_address="", url="", zone=zone)
+        for index, zone in enumerate(zones)
+    )
+
+
+@pytest.mark.parametrize(("zones", "expected"), [("aaaa", (2, 1)), ("aab", (2, 2)), ("aaaaa", (3, 1))])
+def test_small_released_pool_needs_two_copies_until_it_grows(zones, expected):
+    record = msgspec.structs.replace(
+        decode_record(RELEASED_RECORD), members=create_members("aaaa"), holders=()
+    )
+
+    record = record.raise_epoch(create_members("aa")).raise_epoch(create_members(zones))
+
+    assert record.get_required_policy(SETTINGS) == DurabilityPolicy(*expected)
+
+
+def test_first_epoch_of_a_single_server_and_a_joiner_meets_its_policy():
+    record = PoolRecord(pool_id="p", job_id="j", base_digest=b"", policy=DEFAULT_POOL_POLICY)
+
+    record = record.raise_epoch(create_members("aa"))
+
+    assert record.policy.current == DurabilityPolicy(2, 1)
+    assert record.raise_epoch(create_members("aab")).policy.current == DurabilityPolicy(3, 2)
 
 
 def test_record_and_manifest_of_a_stopped_zone_keep_their_encodings():

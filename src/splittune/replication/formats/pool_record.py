@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import msgspec
 
 from splittune.protocol.control import RecordRollback
-from splittune.protocol.durability import COPY_COUNT, DurabilityPolicy, PoolPolicy
+from splittune.protocol.durability import COPY_COUNT, DurabilityPolicy, PoolPolicy, get_attainable_policy
 from splittune.replication.formats.ancestry import BRANCH_ID_BYTES, Ancestry, CommitId
 from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.placement import Placement, build_placement
@@ -357,16 +357,18 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, durable_snapshot_version=max(self.get_next_watermark(), version))
 
     def raise_epoch(self, members: tuple[MemberInfo, ...]) -> "PoolRecord":
-        peak_count = max(self.get_peak_member_count(), len(members))
-        policy = self.get_policy().grow_to(member.zone for member in members)
-        if peak_count == len(members) == 1:  # See `get_required_policy`.
-            policy = policy.shrink_to(DurabilityPolicy(1, 1))
+        peak_count, limit = self.get_peak_member_count(), get_attainable_policy(m.zone for m in members)
+        # A small pool of an earlier release keeps its two copies until it grows.
+        copy_count = limit.min_copy_count if len(members) > peak_count else 0
+        policy = self.get_policy().grow_to(DurabilityPolicy(copy_count, limit.min_zone_count))
+        if members and peak_count <= 1:  # See `get_required_policy`.
+            policy = policy.shrink_to(limit)
         return msgspec.structs.replace(
             self.store_policy(),
             epoch=self.epoch + 1,
             members=members,
             unchecked_reports=msgspec.UNSET if members else self.unchecked_reports,
-            peak_member_count=peak_count,
+            peak_member_count=max(peak_count, len(members)),
             policy=policy,
         )
 

@@ -10,7 +10,5 @@ _LARGE_POOL_MEMBER_COUNT = 5  # Smaller pools continued with two members (journa
 def derive_policy(peak_member_count: int, zones: Set[str], *, has_stopped_zone: bool) -> PoolPolicy:
     """has_stopped_zone says that the pool waits for its second zone, which zones may lack."""
     zone_count = ZONE_COUNT if has_stopped_zone or len(zones) >= ZONE_COUNT else 1
-    if peak_member_count <= 1:  # A single server, or a pool that was just created or restored.
-        return DEFAULT_POOL_POLICY.shrink_to(DurabilityPolicy(1, 1))
-    copy_count = 3 if peak_member_count >= _LARGE_POOL_MEMBER_COUNT else 2
-    return PoolPolicy(DurabilityPolicy(copy_count, zone_count), DurabilityPolicy(copy_count, ZONE_COUNT))
+    copy_count = 3 if peak_member_count >= _LARGE_POOL_MEMBER_COUNT else min(2, max(1, peak_member_count))
+    return PoolPolicy(DurabilityPolicy(copy_count, zone_count), DEFAULT_POOL_POLICY.configured)
