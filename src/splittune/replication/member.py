@@ -384,8 +384,10 @@ class Member:
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
     async def _record_start(self) -> None:
-        self._is_start_recorded = True
+        self._is_start_recorded, log, record = True, self._context.log, self._context.view.record
         try:
+            if log.has_failed_identity_write:
+                await log.write_pool_id(record.pool_id, record.job_id, record.base_digest)
             await self._start_files.record_start(self._context.info.incarnation, self._shared_settings)
         except OSError:  # A full disk must still be read.
             self._is_start_recorded = False

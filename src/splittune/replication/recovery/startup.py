@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import time
+from contextlib import suppress
 
 import msgspec
 
@@ -97,8 +98,11 @@ async def open_pool(
         record = msgspec.structs.replace(record, base_digest=base_digest)
         if not await metadata.compare_and_swap(POOL_KEY, value, encode_record(record)):
             return await open_pool(job_id, base_digest, metadata, log, history_files)
-    if disk_pool_id is None or not await log.has_current_identity():
+    if disk_pool_id is None:
         await log.write_pool_id(record.pool_id, job_id, base_digest)
+    elif not await log.has_current_identity():
+        with suppress(OSError):  # A full disk must still be read. `Member` repeats the write.
+            await log.write_pool_id(record.pool_id, job_id, base_digest)
     elif not entries:  # The previous process may have ended between its write and its sync.
         await log.sync_pool_id()
     return record
