@@ -196,8 +196,8 @@ def test_upgrade_stops_if_an_absent_server_may_have_the_optimizer_state(deployme
     deployment.run_device(deployment.released, "kept", 2)
     pool.stop_servers(signal.SIGKILL)
     script = (
-        "import runpy; from splittune.replication.recovery import catch_up; "
-        "catch_up._HOLDER_TIMEOUT_SECONDS = 1; runpy.run_module('splittune', run_name='__main__')"
+        "import runpy; from splittune.replication.migrations import stored_optimizer_state as state; "
+        "state._HOLDER_TIMEOUT_SECONDS = 1; runpy.run_module('splittune', run_name='__main__')"
     )
 
     pool.use_launcher([sys.executable, "-c", script])

@@ -7,7 +7,6 @@ from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.round_log import RoundLog
-from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
 from splittune.replication.state.replica import Replica
@@ -30,5 +29,4 @@ class MemberContext:
     log: RoundLog
     committed_log: CommittedLog
     log_writer: LogWriter
-    spilled_tiles: SpilledTiles
     history: StepHistory

@@ -24,7 +24,6 @@ from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import LostCommitError, PoolRecord, TicketLimit
 from splittune.replication.formats.round_log import RoundLog
-from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.formats.start_files import START_FILE_NAMES, StartFiles
 from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import (
@@ -45,6 +44,7 @@ from splittune.replication.membership.history_handover import hand_over_history,
 from splittune.replication.membership.lifecycle import Lifecycle, Phase
 from splittune.replication.membership.policy import set_policy, shrink_pool
 from splittune.replication.membership.supervisor import STOP_SIGNAL_SKEW_SECONDS, Supervisor
+from splittune.replication.migrations.spilled_tiles import delete_spilled_tiles
 from splittune.replication.ports import (
     Disk,
     MetadataFullError,
@@ -126,7 +126,6 @@ class Member:
                 write_timeout_seconds,
                 get_max_logged_round_count(settings.snapshot_interval_versions),
             ),
-            spilled_tiles=SpilledTiles(disk),
             history=self.history,
         )
         self.replacement_observers: list[Callable[[], None]] = []  # Called for each new data directory.
@@ -538,7 +537,7 @@ class Member:
                 truncated_at = (record.epoch, record.snapshot_version)
                 await self._context.committed_log.delete_obsolete_entries(record)
                 with suppress(OSError):
-                    await self._context.spilled_tiles.delete_tiles_before(record.version)
+                    await delete_spilled_tiles(self._context.disk, record.version)
             await self._wait_for_record_change(record, None)
 
     async def _wait_for_record_change(self, record: PoolRecord, timeout_seconds: float | None) -> None:

@@ -17,8 +17,8 @@ from splittune.replication.formats.pool_record import (
     get_part_blob_name,
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
-from splittune.replication.formats.spilled_tiles import SpilledTiles
 from splittune.replication.formats.start_files import StartFiles
+from splittune.replication.migrations.spilled_tiles import read_spilled_tile
 from splittune.replication.ports import Disk
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions
@@ -100,8 +100,8 @@ async def build_log_report(disk: Disk, member_id: str, job_id: str, tile_count: 
 
 
 async def _list_spilled_names(disk: Disk, manifest: Manifest, tile_count: int) -> frozenset[str]:
-    tiles, manifest_hash = SpilledTiles(disk), manifest.compute_hash()
-    indexes = [i for i in range(tile_count) if await tiles.read_tile(manifest.version, manifest_hash, i)]
+    version, manifest_hash = manifest.version, manifest.compute_hash()
+    indexes = [i for i in range(tile_count) if await read_spilled_tile(disk, version, manifest_hash, i)]
     return frozenset(map(get_part_blob_name, indexes))
 
 

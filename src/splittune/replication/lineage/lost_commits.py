@@ -6,20 +6,17 @@ from enum import Enum, auto
 
 import msgspec
 
-from splittune.protocol.control import get_access_version
 from splittune.protocol.step_records import get_parent_versions
 from splittune.replication.formats.ancestry import Ancestry
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.pool_record import (
-    LEDGER_PART,
     MANIFEST_BLOB,
     DivergedStepsError,
     Manifest,
     PoolRecord,
-    get_part_blob_name,
 )
-from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, list_snapshot_parts
-from splittune.replication.state.ledger import Ledger
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
+from splittune.replication.migrations.released_timeline import read_released_timeline
 
 
 class Relation(Enum):
@@ -38,7 +35,7 @@ class CommitEvidence:
     last_step_number: int
     known_record: PoolRecord | None = None  # The last one that a running server has seen.
     has_other_steps: bool = False  # A peer has another record for one of this disk's steps.
-    released_timeline: int | None = None  # See `_read_released_timeline`.
+    released_timeline: int | None = None  # See `read_released_timeline`.
 
     def find_proven_version(self, record: PoolRecord) -> int:
         """Return the last version that this evidence or its ancestor record shows to be committed."""
@@ -98,7 +95,7 @@ async def read_commit_evidence(
         last_manifest=manifest,
         last_step_number=await history_files.get_last_step_number(),
         released_timeline=(
-            await _read_released_timeline(log, manifest)
+            await read_released_timeline(log, manifest)
             if manifest and not manifest.branches and record.timeline
             else None
         ),
@@ -134,27 +131,6 @@ async def may_contain_last_step(record: PoolRecord, log: RoundLog, history_files
         if (manifest := await read_manifest(log, entry)) and manifest.step_count == step_number
     ]
     return any(results) or not results
-
-
-async def _read_released_timeline(log: RoundLog, manifest: Manifest) -> int | None:
-    """Return the timeline that a log from before release 0.3.1 has after an upgrade, or None if it has gaps.
-
-    Those releases wrote no ancestry, so only a later timeline shows that an operator gave the log up.
-    """
-    logged = PoolRecord(pool_id="", job_id="", base_digest=b"").commit_round(manifest)
-    ledger, name = Ledger("", token_budget=1), get_part_blob_name(LEDGER_PART)
-    for entry in reversed(await log.list_entries()):
-        if entry.kind is EntryKind.SNAPSHOT and logged.is_entry_needed(entry):
-            part = list_snapshot_parts(file := await log.open_entry(entry), entry).get(name)
-            if part and (state := await file.read_blob(part[1])):
-                ledger.import_state(state)
-                break
-    while ledger.version < manifest.version:
-        file = await log.open_entry(logged.get_round_entry(ledger.version + 1))
-        if (update := await file.read_blob(name)) is None:
-            return None
-        ledger.apply_update(update)
-    return ledger.control.timeline or get_access_version(ledger.control)
 
 
 async def read_manifest(log: RoundLog, entry: LogEntry) -> Manifest | None:

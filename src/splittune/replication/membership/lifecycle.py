@@ -149,8 +149,8 @@ class Lifecycle:
             await cancel_tasks([task])
 
     async def _run_rounds(self, record: PoolRecord) -> None:
-        await self._transfer.unify_optimizer_state(record)
-        await run_all([self._runner.run_epoch(record), self._transfer.release_optimizer_state(record)])
+        await self._transfer.optimizer_state.unify_states(record)
+        await run_all([self._runner.run_epoch(record), self._transfer.optimizer_state.release_states(record)])
 
     def _record_eviction(self, epoch: int) -> None:
         """Delay the next request to join, exponentially longer after each recent eviction."""

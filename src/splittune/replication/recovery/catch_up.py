@@ -13,8 +13,7 @@ from itertools import starmap
 import msgspec
 
 from splittune.common.buffers import Buffer
-from splittune.common.concurrency import get_time, run_all
-from splittune.protocol.control import LOST_OPTIMIZER_STATE, get_access_version
+from splittune.common.concurrency import run_all
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.peer_messages import (
     CompareRecords,
@@ -30,15 +29,13 @@ from splittune.replication.formats.peer_messages import (
 from splittune.replication.formats.pool_record import LEDGER_PART, PoolRecord
 from splittune.replication.interface import MemberInfo
 from splittune.replication.lineage.lost_commits import has_ancestor_round, may_contain_last_step
+from splittune.replication.migrations.spilled_tiles import read_spilled_delta
 from splittune.replication.migrations.stored_optimizer_state import StoredOptimizerState
 from splittune.replication.state.replica import is_replay_cheaper
 from splittune.replication.storage.committed_log import build_empty_updates
 
 RETRY_INTERVAL_SECONDS = 0.2
 _CONCURRENT_FETCH_COUNT = 32  # The trainer applies the parts that have arrived as one batch, on all threads.
-_HOLDER_TIMEOUT_SECONDS = (
-    120.0  # For the start of a server that may hold an earlier release's optimizer state.
-)
 _logger = logging.getLogger(__name__)
 
 
@@ -52,7 +49,7 @@ class StateTransfer:
         self.missing_data = ""  # Names the members needed, while committed data is unreachable.
         self._context = context
         self._has_logged_unverified_history = False
-        self._optimizer_state = StoredOptimizerState(context)
+        self.optimizer_state = StoredOptimizerState(context, self.catch_up, self._report_missing_data)
 
     async def catch_up(self, record: PoolRecord) -> bool:
         """Try once to bring every part to record.version or later, and return whether all are.
@@ -63,7 +60,7 @@ class StateTransfer:
         if not record.version:
             context.history.is_verified.set()
         if not record.has_separate_optimizer_state:
-            self._optimizer_state.discard_states()
+            self.optimizer_state.discard_states()
         await context.committed_log.load_entries(record)
         if context.history.is_verified.is_set() and not context.history.list_current_peers():
             await self._apply_empty_rounds()
@@ -94,47 +91,8 @@ class StateTransfer:
         if record.has_separate_optimizer_state and context.info not in record.members:
             peers = [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
             with suppress(OSError):  # The next epoch's start reports it.
-                await self._optimizer_state.adopt_states(record, peers)
+                await self.optimizer_state.adopt_states(record, peers)
         return True
-
-    async def unify_optimizer_state(self, record: PoolRecord) -> None:
-        """If an earlier release committed record, return once its members have the same optimizer state.
-
-        A state that no holder has was never stored, and starts empty as after a restart of that release.
-        If every copy is damaged, or an absent holder may have one, the pool stops for an operator.
-        """
-        if not record.has_separate_optimizer_state:
-            return
-        context, states, deadline = self._context, self._optimizer_state, get_time() + _HOLDER_TIMEOUT_SECONDS
-        while True:
-            sources = [*{*record.members, *(peer.info for peer in context.peers.get_heartbeats().values())}]
-            absent_ids = {holder.member_id for holder in record.holders} - {s.member_id for s in sources}
-            if await self.catch_up(record) and await states.adopt_states(record, record.members):
-                has_all_answers = await states.adopt_states(record, sources) and not absent_ids
-                if states.is_complete or has_all_answers or record.pending_rollback or get_time() > deadline:
-                    break
-                self.missing_data = f"waiting for the optimizer state of {sorted(absent_ids)}"
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        is_state_lost = not states.is_complete and (states.has_lost_state or not has_all_answers)
-        if not (states.is_complete or is_state_lost):
-            _logger.warning(
-                "release 0.2.0 stored no optimizer state for some tiles at version=%d, so it starts empty; "
-                "a backup of that version has it",
-                record.version,
-            )
-        # A restore with release 0.2.0 started no timeline, so earlier tickets would stop the pool.
-        # The version of its confirmation is equal in a repeated upgrade, and greater after a further restore.
-        timeline = get_access_version(context.replica.ledger.control)
-        if not record.pending_rollback and (timeline or is_state_lost):
-            evidence = LOST_OPTIMIZER_STATE if is_state_lost else ""
-            await context.view.swap_record(record, record.request_rollback(evidence, timeline))
-
-    async def release_optimizer_state(self, record: PoolRecord) -> None:
-        """Free what `unify_optimizer_state` has collected, once this member has applied the next round."""
-        if record.has_separate_optimizer_state:
-            replica = self._context.replica
-            await self._context.signal.wait_until(lambda: (replica.version or 0) > record.version)
-            self._optimizer_state.discard_states()
 
     async def handle_query(self, query: Query) -> Buffer | None:
         """Return the committed data that query asks for, if this member has any of it."""
@@ -143,12 +101,15 @@ class StateTransfer:
             case FetchHistory() | FetchDeviceHistory() | FetchHistoryInventory() | CompareRecords():
                 return await context.history.handle_query(query)
             case FetchOptimizerState():
-                return await self._optimizer_state.handle_query(query)
+                return await self.optimizer_state.handle_query(query)
             case FetchManifest(epoch, version):
                 return await context.committed_log.read_manifest(epoch, version)
             case FetchPart():
                 delta = await self._read_delta(query)
                 return None if delta is None else msgspec.msgpack.encode(delta)
+
+    def _report_missing_data(self, description: str) -> None:
+        self.missing_data = description
 
     async def _apply_empty_rounds(self) -> None:
         """They need no source, and add no record to the history. Every disk that logged them may be lost."""
@@ -168,7 +129,7 @@ class StateTransfer:
         )
         if prefers_log or not context.replica.has_part(part, query.target_version):
             delta = await context.committed_log.read_delta(context.view.record, part, held_version)
-            delta = delta or await self._read_spilled_tile(part, held_version)
+            delta = delta or await read_spilled_delta(context.disk, context.view.record, part, held_version)
         return delta or await context.replica.read_delta(part, held_version)
 
     async def _verify_history(self, record: PoolRecord) -> bool:
@@ -241,13 +202,6 @@ class StateTransfer:
         heartbeats = self._context.peers.get_heartbeats().values()
         peers = [peer for peer in heartbeats if (peer.state_version or 0) >= version]
         return bool(peers) and not any(peer.has_intact_log or peer.is_eligible for peer in peers)
-
-    async def _read_spilled_tile(self, part: int, held_version: int | None) -> PartDelta | None:
-        record = self._context.view.record
-        if part == LEDGER_PART or not record.has_separate_optimizer_state or held_version == record.version:
-            return None
-        weights = await self._context.spilled_tiles.read_tile(record.version, record.manifest_hash, part)
-        return None if weights is None else PartDelta(record.version, memoryview(weights), [])
 
     async def _fetch_all(
         self, record: PoolRecord, parts: list[int], fetch: Callable[[int, list[str]], Awaitable[bool]]
