@@ -24,8 +24,10 @@ EXTREME_VALUES = {
 def iterate_variants(struct):
     """Yield copies of struct that have one extreme value."""
     for name, value in msgspec.structs.asdict(struct).items():
-        is_struct = isinstance(value, msgspec.Struct)
-        for variant in iterate_variants(value) if is_struct else EXTREME_VALUES.get(type(value), ()):
+        variants = EXTREME_VALUES.get(type(value), ())
+        if name == "checkpoint_versions":
+            variants = [frozenset(EXTREME_VALUES[int])]
+        for variant in iterate_variants(value) if isinstance(value, msgspec.Struct) else variants:
             if name != "peer_address":  # The transport's tests cover it.
                 yield replace(struct, **{name: variant})
 
