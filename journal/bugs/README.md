@@ -384,3 +384,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1444 Released devices considered their bundle outdated](1444-released-devices-considered-their-bundle-outdated.md)
 - [1445 Note keys confirm guesses to the holder of a server's disk or a backup](1445-note-keys-confirm-guesses.md)
 - [1446 Each forked device imported `numpy.ma`](1446-each-forked-device-imported-numpy-ma.md)
+- [1471 An upgraded small pool kept two copies when it grew](1471-an-upgraded-small-pool-kept-two-copies.md)
+- [1472 `recover-metadata` lowered the policy](1472-recover-metadata-lowered-the-policy.md)
+- [1473 `check-removal` ignored the stored policy](1473-check-removal-ignored-the-policy.md)
+- [1474 The upgrade could destroy the identity file](1474-the-upgrade-could-destroy-the-identity-file.md)
