@@ -244,3 +244,4 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
 - [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)
+- [1470 A check of the durability policy and the stored note keys](1470-check-of-the-policy-and-the-note-keys.md)
