@@ -149,6 +149,14 @@ def _load_word(builder: Any, address: Any, offset: int) -> Vector:
     return emit_broadcast(builder, load_scalar(builder, builder.add(address, address.type(offset))))
 
 
+def _load_codes(builder: Any, address: Any, offset: int) -> Vector:
+    """Like `_load_word`, whose vbroadcastss slows integer additions on Zen 4 (journal/1431)."""
+    if not HAS_SEPARATE_ADDERS:
+        return _load_word(builder, address, offset)
+    pointer = builder.inttoptr(builder.add(address, address.type(offset)), cgutils.voidptr_t)
+    return emit_assembly(builder, "vpbroadcastd $1, $0", "=v,p", FLOATS, pointer)
+
+
 class BlockShape(NamedTuple):
     is_int16: bool
     row_count: int
@@ -262,13 +270,15 @@ class _Block:
 
         for row, address in enumerate(left_rows):
             pair = [
-                _load_word(builder, address, word * self._word_stride) for word in words[:2] if len(words) > 1
+                _load_codes(builder, address, word * self._word_stride)
+                for word in words[:2]
+                if len(words) > 1
             ]
             for index in self._vector_indexes if pair else ():
                 sums = add_codes(pair[0], columns[1][index]), add_codes(pair[1], columns[0][index])
                 add_products(row, index, *sums)
             for position in range(len(pair), len(words)):
-                left = _load_word(builder, address, words[position] * self._word_stride)
+                left = _load_codes(builder, address, words[position] * self._word_stride)
                 for index in self._vector_indexes:
                     add_products(row, index, left, columns[position][index])
 
