@@ -19,7 +19,7 @@ def test_read_of_the_weights_releases_the_replica_lock_and_excludes_later_writes
     async def read_during_write(trainer):
         lock = asyncio.Lock()
         member = SimpleNamespace(
-            history_id="pool",
+            lineage_id="pool",
             ledger=Ledger("job", 1),
             hold_version=lambda: lock,
             wait_until_current=lambda: asyncio.sleep(0, 0),

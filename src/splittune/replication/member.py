@@ -150,9 +150,9 @@ class Member:
         return self._context.disk.holds_copies
 
     @property
-    def history_id(self) -> str:
-        """See `PoolRecord.history_id`. Empty until this member has read the record."""
-        return self._context.view.record.history_id
+    def lineage_id(self) -> str:
+        """See `PoolRecord.lineage_id`. Empty until this member has read the record."""
+        return self._context.view.record.lineage_id
 
     @property
     def recovered_version(self) -> int | None:

@@ -108,7 +108,7 @@ async def _retire_chain(
                 stored_ids = await read_predecessor_ids(pool.metadata)
                 if stored_ids and await pool.metadata.get(CONFIRMED_KEY) is None:
                     await _retire_chain(stored_ids, chain_ids, settings, member)
-            await retire_pools(pools, member.history_id)
+            await retire_pools(pools, member.lineage_id)
     await _retire_other_successors(job_id, chain_ids, settings, member)
 
 
@@ -123,7 +123,7 @@ async def _retire_other_successors(
     ) as pools:
         for pool in pools:
             if pool.record.job_id not in chain_ids and await _are_pools_stopped([pool]):
-                await retire_pools([pool], member.history_id)
+                await retire_pools([pool], member.lineage_id)
 
 
 def _is_confirmed_after(control: JobControl, version: int | None) -> bool:

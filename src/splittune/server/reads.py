@@ -109,6 +109,6 @@ class PoolReader:
             token_count=ledger.token_count,
             budget_changes=list(ledger.budget_changes),
             arithmetic_history=ledger.arithmetic_history,
-            history_id=self._member.history_id,
+            history_id=self._member.lineage_id,
             timeline=ledger.control.timeline,
         )

@@ -12,7 +12,7 @@ def test_replay_does_not_open_an_entry_for_each_concurrent_part(monkeypatch):
     simulation, open_counts, open_entry = Simulation(0, server_count=1), Counter(), RoundLog.open_entry
 
     async def count_and_open(log, entry):
-        open_counts[entry, bool(simulation.processes["s0"].member.history_id)] += 1
+        open_counts[entry, bool(simulation.processes["s0"].member.lineage_id)] += 1
         await asyncio.sleep(0.01)
         return await open_entry(log, entry)
 

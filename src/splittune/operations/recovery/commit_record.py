@@ -137,7 +137,7 @@ async def recover_record(
         replaced_by = stored.replaced_by if stored else msgspec.UNSET
         incomplete = msgspec.structs.replace(record, is_incomplete=True, replaced_by=replaced_by)
         value = await _replace_record(metadata, value, incomplete)
-        await retire_pools(previous_pools, record.history_id)
+        await retire_pools(previous_pools, record.lineage_id)
     await _replace_record(metadata, value, record)
     return record
 

@@ -98,7 +98,7 @@ async def restore_backup(
         settings = encode_shared_settings(JobDirectory(backup_directory / JOB_NAME).load_settings())
     await check_pools_stopped(previous_pools)
     record = record or await _fill_directory(backup_directory, data_directory, member_id, backup, header)
-    await retire_pools(previous_pools, record.history_id)
+    await retire_pools(previous_pools, record.lineage_id)
     await store_shared_settings(record.job_id, settings or b"{}", metadata)
     while not await metadata.compare_and_swap(POOL_KEY, None, encode_record(record)):
         if await _check_store_is_empty(metadata, record):

@@ -125,7 +125,7 @@ class Peers:
         self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"", priority: int = 0
     ) -> None:
         record = self._view.record
-        envelope = Envelope(record.history_id, record.ancestry.get_last_commit(), message)
+        envelope = Envelope(record.lineage_id, record.ancestry.get_last_commit(), message)
         header = msgspec.msgpack.encode(envelope)
         for address in addresses:
             if address == self._info.peer_address:
@@ -251,8 +251,8 @@ class Peers:
         except msgspec.DecodeError as error:
             _logger.warning("ignoring a peer message from an incompatible release: %s", error)
             return
-        if envelope.history_id != self._view.record.history_id:
-            if isinstance(envelope.message, HistoryProbe) and self._view.record.history_id:
+        if envelope.history_id != self._view.record.lineage_id:
+            if isinstance(envelope.message, HistoryProbe) and self._view.record.lineage_id:
                 self._handle_history_probe(envelope.message)
             return
         match message := envelope.message:

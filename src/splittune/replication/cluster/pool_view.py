@@ -169,7 +169,7 @@ class PoolView:
     def observe_record(self, record: PoolRecord) -> None:
         """Accept a record that the store is known to have held. Raises PoolMismatchError."""
         record.check_not_fenced()
-        if record.history_id != self.record.history_id:
+        if record.lineage_id != self.record.lineage_id:
             raise PoolMismatchError("a recovery has replaced the pool record; start this server again")
         if record.position >= self.record.position and not record.contains_record(self.record):
             raise LostCommitError(

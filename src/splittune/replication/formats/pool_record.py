@@ -181,7 +181,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     pending_rollback: RecordRollback | msgspec.UnsetType = msgspec.UNSET
     fenced_version: int | msgspec.UnsetType = msgspec.UNSET  # The last commit that fenced_by proves.
     recovery: Recovery | msgspec.UnsetType = msgspec.UNSET
-    # The history_id of a record in another store. No server uses this record any longer.
+    # The lineage_id of a record in another store. No server uses this record any longer.
     replaced_by: str | msgspec.UnsetType = msgspec.UNSET
     # Only release 0.3.1 wrote it. See `derive_policy`.
     stopped_zone_member_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
@@ -196,8 +196,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.recovery.ticket_limit if self.recovery else None
 
     @property
-    def history_id(self) -> str:
-        """Changes with each restore and each recovery. A process belongs to one, and ignores all others."""
+    def lineage_id(self) -> str:
+        """Changes with each restore and each recovery. A process belongs to one, and ignores all others.
+
+        Messages, stored files and the manual call it history_id.
+        """
         return f"{self.pool_id}-{self.recovery.recovery_id}" if self.recovery else self.pool_id
 
     @property
@@ -266,7 +269,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             is_operator_approved |= self.recovery.is_operator_approved
         if self.branches and self.commit_epoch == self.epoch and not is_operator_approved:
             return self.branches
-        origin = self.history_id, self.position, [member.incarnation for member in self.members]
+        origin = self.lineage_id, self.position, [member.incarnation for member in self.members]
         branch_id = compute_checksum(msgspec.msgpack.encode(origin))[:BRANCH_ID_BYTES]
         return self.ancestry.start_branch(branch_id, is_operator_approved=is_operator_approved)
 

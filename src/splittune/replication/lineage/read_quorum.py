@@ -38,7 +38,7 @@ async def wait_for_read_quorum(context: MemberContext) -> None:
 
     if context.peers.is_pool_replaced:
         raise PoolUnavailableError(
-            f"most members of history_id={context.view.record.history_id} now run another history, as after "
+            f"most members of history_id={context.view.record.lineage_id} now run another history, as after "
             "a restore or a recovery; stop this server"
         )
     if _is_from_survivor.get() or has_quorum():

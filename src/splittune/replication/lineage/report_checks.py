@@ -17,7 +17,7 @@ from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.lineage.lost_commits import find_last_position, read_commit_evidence
 from splittune.replication.ports import MetadataStore
 
-_CHECK_PREFIX = "pool/report-checks/"  # By member id: the history_id whose report matched its disk.
+_CHECK_PREFIX = "pool/report-checks/"  # By member id: the lineage_id whose report matched its disk.
 _logger = logging.getLogger(__name__)
 
 
@@ -37,13 +37,13 @@ async def wait_until_reports_checked(
     logged_reason = ""
     while (value := await metadata.get(POOL_KEY)) and (record := decode_record(value)).unchecked_reports:
         record.check_not_fenced()
-        reports, history_id = record.unchecked_reports, record.history_id.encode()
+        reports, lineage_id = record.unchecked_reports, record.lineage_id.encode()
         position = find_last_position(entries := await log.list_entries())
         reported_position = reports.get(member_id) if await log.read_pool_id() == record.pool_id else None
         if (
             reported_position
             and position > reported_position
-            and await metadata.get(_CHECK_PREFIX + member_id) == history_id
+            and await metadata.get(_CHECK_PREFIX + member_id) == lineage_id
         ):  # After its check, this server may have written a snapshot of the recovered version.
             position = find_last_position(entry for entry in entries if not record.is_entry_needed(entry))
         if reported_position and position > reported_position:
@@ -55,10 +55,10 @@ async def wait_until_reports_checked(
         await check_server()
         # A replaced disk proves nothing. A power loss may have removed a reported entry that was not synced.
         if reported_position and position >= min(reported_position, (record.commit_epoch, record.version)):
-            await metadata.put(_CHECK_PREFIX + member_id, history_id)
+            await metadata.put(_CHECK_PREFIX + member_id, lineage_id)
         checks = await metadata.get_prefix(_CHECK_PREFIX)
         awaited_ids = [
-            key for key in reports if reports[key] and checks.get(_CHECK_PREFIX + key) != history_id
+            key for key in reports if reports[key] and checks.get(_CHECK_PREFIX + key) != lineage_id
         ]
         if not awaited_ids:
             return

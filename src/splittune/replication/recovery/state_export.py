@@ -88,7 +88,7 @@ async def hold_state(
                 tile_count=len(replica.trainer.tile_sizes),
                 pinned_checkpoint=get_pinned_checkpoint(replica.ledger.control),
                 checkpoints=get_catalog(replica.ledger.control).checkpoints,
-                history_id=context.view.record.history_id,
+                history_id=context.view.record.lineage_id,
                 shared_settings=shared_settings,
                 policy=context.view.record.get_policy(),
             )

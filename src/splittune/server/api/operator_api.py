@@ -147,9 +147,9 @@ async def _check_lineage(query: LineageQuery, member: Member) -> None:
         pending = member.get_pending_rollback()
         return Position((pending or member.ledger.control).timeline, member.ledger.version)
 
-    if query.history_id not in (None, member.history_id):
+    if query.history_id not in (None, member.lineage_id):
         raise PoolUnavailableError(
-            f"this server runs history_id={member.history_id!r}, not history_id={query.history_id!r:.100}"
+            f"this server runs history_id={member.lineage_id!r}, not history_id={query.history_id!r:.100}"
         )
     if get_position() < (min_position := Position(query.min_timeline, query.min_version)):
         await member.wait_until_current()
@@ -269,7 +269,7 @@ class OperatorApi:
     async def _get_version(self, request: web.Request) -> web.Response:
         if not _parse_query(request, _VersionQuery).local:
             return await self._send_current_version()
-        if not self._services.member.history_id:
+        if not self._services.member.lineage_id:
             raise PoolUnavailableError("this server has not read the pool's record from the metadata store")
         version = msgspec.structs.replace(
             self._services.reader.get_local_version(),

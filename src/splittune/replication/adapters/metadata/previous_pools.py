@@ -100,7 +100,7 @@ def _add_successor_ids(job_ids: set[str], successions: set[tuple[str, str]]) -> 
 
 
 def get_replacing_pool_id(record: PoolRecord) -> str | None:
-    """Return the pool_id in record.replaced_by. Unlike that history_id, no recovery changes it."""
+    """Return the pool_id in record.replaced_by. Unlike that lineage_id, no recovery changes it."""
     return record.replaced_by.partition("-")[0] if record.replaced_by else None
 
 
@@ -117,10 +117,10 @@ async def check_pools_stopped(pools: Sequence[PreviousPool]) -> None:
             )
 
 
-async def retire_pools(pools: Sequence[PreviousPool], history_id: str) -> None:
+async def retire_pools(pools: Sequence[PreviousPool], lineage_id: str) -> None:
     for prefix, metadata, record in pools:
         retired = msgspec.structs.replace(
-            record, format_version=FORMAT_VERSION, replaced_by=history_id, is_incomplete=msgspec.UNSET
+            record, format_version=FORMAT_VERSION, replaced_by=lineage_id, is_incomplete=msgspec.UNSET
         )
         if not await metadata.compare_and_swap(POOL_KEY, encode_record(record), encode_record(retired)):
             raise InvalidInputError(
