@@ -20,6 +20,10 @@ An independent, model-labelled test of [1310](1310-one-stored-durability-policy.
 
 **Changed tests.** The deleted tests of zone stops asserted the deleted inference; `test_policy.py` covers their losses, for failures too. The abort test of
 `test_overlap.py` now permits a refusal only for a ticket that is stale at the last version that the test allows, which P5 requires.
+Five tests had given `min_copies=2` to their pools of five or more, which used to need three copies; they have the default again. With two copies, one of
+them showed that two members continue while three restarted servers, which cannot reach one of the two, stay outside. The schedules of a single server with an
+abandoned history reported a violation, because the simulation did not roll its own copy count back with the store. One test of a restore still started
+two servers for a policy of three.
 
 **Left as it is.**
 

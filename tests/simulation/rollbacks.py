@@ -12,11 +12,13 @@ from tests.simulation.ports import DiskImage
 class MachineSnapshots(NamedTuple):
     metadata_values: dict
     files_by_name: dict
+    policy_counts: tuple  # (min_copy_count, min_zone_count), as the simulation has tracked them.
 
 
 def take_snapshots(simulation):
     files_by_name = {name: dict(disk.synced_files) for name, disk in simulation.disks.items()}
-    return MachineSnapshots(dict(simulation.metadata_values), files_by_name)
+    policy_counts = simulation.min_copy_count, simulation.min_zone_count
+    return MachineSnapshots(dict(simulation.metadata_values), files_by_name, policy_counts)
 
 
 def roll_back(simulation, snapshots, names):
@@ -26,7 +28,7 @@ def roll_back(simulation, snapshots, names):
     simulation.damaged_names.update(simulation.disks)
     simulation.metadata_values.clear()
     simulation.metadata_values.update(snapshots.metadata_values)
-    simulation.min_zone_count = simulation.record.get_policy().current.min_zone_count
+    simulation.min_copy_count, simulation.min_zone_count = snapshots.policy_counts
 
 
 def start_servers(simulation, names):

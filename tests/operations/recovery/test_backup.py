@@ -169,9 +169,9 @@ def test_backup_of_a_pool_that_cannot_commit_is_restored(create_deployment, tmp_
 
     destroy_pool(deployment)
     assert run_restore(deployment, tmp_path / "backup") == 0
-    for index in range(2):  # A restored pool is new, so the old one's size does not apply.
+    for index in range(3):  # The backup's policy applies, but not the old pool's size.
         deployment.pool.start_server(index)
-    deployment.wait_for_members(range(2))
+    deployment.wait_for_members(range(3))
 
     with deployment.create_client([0]) as client:
         assert client.get_version().step_count == backup.step_count

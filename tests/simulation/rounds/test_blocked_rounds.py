@@ -20,6 +20,11 @@ from tests.simulation.test_scenarios import get_member_ids, run_after_warm_up
 MAX_GAP_SECONDS = 30
 
 
+def create_simulation(seed, server_count):
+    """A pool of five or more has the default policy."""
+    return Simulation(seed, server_count=server_count, min_copies=2 if server_count < 5 else None)
+
+
 async def measure_step_gaps(simulation, duration_seconds):
     """Return the intervals between the commits of steps."""
     times, step_count = [simulation.loop.time()], simulation.record.step_count
@@ -60,7 +65,7 @@ def drop_messages(patch, is_dropped):
 @pytest.mark.parametrize("direction", ["inbound", "outbound"])
 @pytest.mark.parametrize(("server_count", "names"), [(3, ["s0"]), (4, ["s3"]), (6, ["s0", "s2"])])
 def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count, names, direction):
-    simulation = Simulation(server_count, server_count=server_count, min_copies=2)
+    simulation = create_simulation(server_count, server_count)
     sides = (simulation.names, names) if direction == "inbound" else (names, simulation.names)
 
     @run_after_warm_up(simulation)
@@ -87,7 +92,7 @@ def test_blocker_in_an_epoch_of_two_is_replaced_by_a_joining_server(name, restar
 
 @pytest.mark.parametrize(("server_count", "restart_count"), [(5, 2), (5, 3), (5, 4), (3, 2)])
 def test_member_that_restarted_servers_cannot_reach_is_replaced_by_them(server_count, restart_count):
-    simulation = Simulation(8, server_count=server_count, min_copies=2)
+    simulation = create_simulation(8, server_count)
     *other_names, name = simulation.names
 
     @run_after_warm_up(simulation)
@@ -126,7 +131,7 @@ def test_slow_rounds_cause_no_probes_and_unanswered_ones_are_repeated_rarely(mon
 
 @pytest.mark.parametrize("server_count", [3, 5])
 def test_pool_continues_without_a_coordinator_whose_large_writes_are_lost(server_count):
-    simulation = Simulation(1, server_count=server_count, min_copies=2)
+    simulation = create_simulation(1, server_count)
 
     @run_after_warm_up(simulation)
     async def lose_writes():
@@ -203,7 +208,7 @@ def test_server_whose_fault_no_probe_detects_is_tried_ever_more_rarely(monkeypat
 @pytest.mark.parametrize("name", ["s0", "s1"])
 @pytest.mark.parametrize("server_count", [4, 6])
 def test_server_whose_engine_hangs_between_epochs_stays_evicted_until_it_returns(server_count, name):
-    simulation = Simulation(10, server_count=server_count, min_copies=2)
+    simulation = create_simulation(10, server_count)
 
     @run_after_warm_up(simulation)
     async def block_engine():

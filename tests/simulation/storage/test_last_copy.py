@@ -54,7 +54,9 @@ def test_stop_waits_while_only_memory_has_the_version(caplog, fault, remedy):
 @pytest.mark.parametrize("server_count", [3, 8])
 @pytest.mark.parametrize("is_simultaneous", [False, True])
 def test_server_with_a_failed_disk_exits_after_the_planned_stop_of_the_holders(server_count, is_simultaneous):
-    simulation = Simulation(3, server_count=server_count, device_count=2, min_copies=2)
+    simulation = Simulation(
+        3, server_count=server_count, device_count=2, min_copies=2 if server_count < 5 else None
+    )
 
     @run_after_warm_up(simulation)
     async def stop_pool():
