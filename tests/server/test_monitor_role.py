@@ -1,6 +1,7 @@
 """The read-only role, against every route of a real pool."""
 
 import json
+import re
 
 import pytest
 
@@ -22,7 +23,10 @@ def send_request(pool):
 
 def test_monitor_is_rejected_on_every_other_route(send_request):
     routes = [*OperatorApi(None).build_routes(), *BackupApi(None).build_routes()]
-    requests = [(route.method, route.path.replace("{sha256:[0-9a-f]{64}}", "0" * 64)) for route in routes]
+    requests = [
+        (route.method, re.sub(r"\{version:.*", "1", re.sub(r"\{sha256:.*", "0" * 64, route.path)))
+        for route in routes
+    ]
     requests += [("GET", "/v1/job"), ("GET", "/v1/bundle/manifest.json"), ("GET", "/metrics")]
     requests += [("POST", f"/v1/{name}") for name in ("begin", "submit", "history", "predict")]
 
