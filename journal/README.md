@@ -24,6 +24,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0245 One server and the demo, against release 0.2.0](0245-one-server-and-the-demo.md)
 - [1300 The main job at the default precision](1300-the-main-job-at-default-precision.md)
 - [1302 Limits of members and devices](1302-limits-of-members-and-devices.md)
+- [1433 Where the time goes, with int16 forward passes](1433-where-the-time-goes-with-int16.md)
 
 ## Rounds and slow members
 
@@ -77,6 +78,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
 - [1330 Note keys in the step history](1330-note-keys-in-the-step-history.md)
 - [1310 One stored durability policy](1310-one-stored-durability-policy.md)
+- [1380 Generations of checkpoints](1380-generations-of-checkpoints.md)
 
 ## Admission and overload
 
@@ -105,7 +107,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0215 Tighter limits on one upload's gradient](0215-tighter-gradient-limits.md)
 - [0280 Winograd's inner product, with 7-bit codes](0280-fewer-multiplications.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0281 The rest of the compute phase](0281-the-rest-of-the-compute-phase.md)
-- [0282 Fewer bits for an upload's difference, and SmolLM2's scalars](0282-bits-of-an-upload.md)
+- [0282 Fewer bits for an upload's difference, and SmolLM2's scalars](0282-bits-of-an-upload.md). *Superseded by [1420](1420-deleting-int8-uploads.md) and [1500](1500-upload-encoding.md).*
 - [0350 Precise queries, keys and start token](0350-precise-queries-keys-and-start-token.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0351 7-bit codes for the minus pass's differences](0351-seven-bit-differences.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0352 Sampling the logits' gradients](0352-sampled-head-gradients.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
@@ -117,6 +119,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0430 Products on Intel's AMX](0430-amx-products.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [1301 Int16 forward products](1301-int16-forward-products.md)
 - [1430 No setting gives wrong scalars](1430-no-setting-gives-wrong-scalars.md)
+- [1431 The innermost loop of int16 products](1431-the-int16-loop.md)
+- [1432 Int16 forward passes](1432-int16-forward-passes.md)
 
 ## The optimizer and its encodings
 
@@ -161,7 +165,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0036 CPU and memory of an emulated device](0036-device-step-cost.md). *Partly superseded by [0162](0162-device-cpu.md).*
 - [0037 Device recovery and pass counts](0037-device-recovery-and-packing.md). *Partly superseded by [0117](0117-request-timeouts.md) and [0163](0163-pass-counts-after-a-swap.md).*
 - [0085 A second client, from the protocol page alone](0085-example-client.md)
-- [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md).*
+- [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md) and [1500](1500-upload-encoding.md).*
 - [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
 - [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
 - [0471 Recovering on a shared link](0471-recovering-on-a-shared-link.md)
@@ -169,13 +173,15 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0163 Pass counts after a handheld swap](0163-pass-counts-after-a-swap.md). *Superseded by [1345](1345-note-keys-replace-pass-markers.md).*
 - [0164 Restoring a long history](0164-long-histories.md)
 - [0210 int8 products on a device](0210-int8-front.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
-- [0211 Deferring a device's updates](0211-deferred-updates.md)
+- [0211 Deferring a device's updates](0211-deferred-updates.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md)
 - [0383 The cost of a large emulated fleet](0383-cost-of-a-large-fleet.md)
+- [1511 Late load machines](1511-late-load-machines.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
 - [1420 Deleting the int8 front and int8 uploads](1420-deleting-int8-uploads.md)
-- [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md)
+- [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md). *Partly superseded by [1442](1442-telling-an-incomplete-file-from-a-trim.md).*
 - [1442 Telling an incomplete file from a trim](1442-telling-an-incomplete-file-from-a-trim.md)
+- [1500 The upload encoding `int14_10`](1500-upload-encoding.md)
 
 ## Models, notes and exports
 
@@ -189,7 +195,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0300 The start token, bundle format 2, and exports](0300-start-token-and-exports.md)
 - [0301 Qwen2.5, Qwen3 and Mistral from the one definition](0301-qwen-and-mistral.md)
 - [0302 Users' files: what to read, and what to refuse](0302-users-files.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
-- [0303 The automatic pin, and shared credentials](0303-automatic-pin-and-shared-credentials.md)
+- [0303 The automatic pin, and shared credentials](0303-automatic-pin-and-shared-credentials.md). *Partly superseded by [1380](1380-generations-of-checkpoints.md).*
 
 ## Large models
 
@@ -225,6 +231,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 
 - [0007 Seeded simulation](0007-seeded-simulation.md)
 - [0060 Emulating the fleet](0060-fleet-emulation.md)
+- [1510 Tracing the rounds](1510-tracing-the-rounds.md)
 - [0070 Detecting one lost or doubled gradient](0070-deep-verification.md)
 - [0071 Fault tests on real processes](0071-fault-tests.md)
 - [0072 Faults and recovery on separate machines](0072-recovery-on-separate-machines.md)

@@ -1,7 +1,8 @@
 # Bugs
 
 Each entry records one bug: its symptom, its cause, the options that were tried and the cost of the fix. Entries are not updated, so "open" means
-open when the entry was written. The [README](../../README.md) lists the current known issues, and the [journal](../README.md) has the design decisions.
+open when the entry was written. This index marks those that a later entry closed or replaced.
+[Known issues](../../docs/known-issues.md) lists the current ones, and the [journal](../README.md) has the design decisions.
 
 ## Histories and recovery
 
@@ -51,7 +52,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0854 A server without etcd got no manifest](0854-manifest-without-etcd.md)
 - [0855 Equal ledgers were encoded differently](0855-order-of-command-versions.md)
 - [0856 `verify` exited with 1 on a history gap](0856-verify-with-a-history-gap.md)
-- [0857 A damaged graph or export file of an earlier job was used](0857-graph-of-an-earlier-job.md)
+- [0857 A damaged graph or export file of an earlier job was used](0857-graph-of-an-earlier-job.md). *Closed by [1395](1395-a-job-without-checksums-was-exported.md).*
 - [1000 A pool without a commit could not be recovered](1000-recovery-before-the-first-commit.md)
 - [1001 A simulated recovery passed by its seed](1001-a-simulation-passed-by-its-seed.md)
 - [1002 A silent peer used up the timeout for a manifest](1002-a-silent-peer-used-up-the-manifest-fetch.md)
@@ -63,11 +64,11 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1008 `check-removal` counted the copies of silent servers](1008-removal-counted-silent-servers.md)
 - [1009 A repeated recovery forgot the history that it had given up](1009-an-interrupted-recovery-forgot-its-loss.md)
 - [1010 A server's own snapshot made its report outdated](1010-a-servers-own-snapshot-outdated-its-report.md)
-- [1011 A recovery ended the pause of the remaining zone](1011-a-recovery-ended-the-pause-of-one-zone.md)
+- [1011 A recovery ended the pause of the remaining zone](1011-a-recovery-ended-the-pause-of-one-zone.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1012 An unconfirmed successor kept the first job from being retired](1012-an-unconfirmed-successor-broke-the-retirement.md)
 - [1013 A changed default stopped an upgrade](1013-a-changed-default-stopped-an-upgrade.md)
 - [1014 A successor lost an `extend` that followed the pin](1014-a-successor-lost-a-later-extension.md)
-- [1015 `check-removal` after a start without the disk](1015-removal-after-a-start-without-the-disk.md)
+- [1015 `check-removal` after a start without the disk](1015-removal-after-a-start-without-the-disk.md). *Closed by [1311](1311-removal-while-steps-are-missing.md).*
 - [1016 A stop after a restore with 0.1.0](1016-a-stop-after-a-restore-with-the-first-release.md)
 - [1017 A second recovery dropped a pending suspension](1017-a-second-recovery-dropped-a-suspension.md)
 - [1120 Damaged secrets entered backups](1120-damaged-secrets.md)
@@ -78,8 +79,8 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1222 The operator's tools trusted a damaged `job.toml`](1222-tools-trusted-a-damaged-job-toml.md)
 - [1223 Missing files and position weights of an earlier job went unnoticed](1223-missing-files-of-an-earlier-job.md)
 - [1224 A job and its successor of 0.3.0 do not both survive an erased etcd (open)](1224-two-fleets-after-an-erased-etcd.md)
-- [1225 A flipped bit in the saved access rules drops a revocation (open)](1225-damaged-access-rules.md)
-- [1226 Deep mode passes P4 without recomputing a checkpoint (open)](1226-deep-mode-passes-unchecked-checkpoints.md)
+- [1225 A flipped bit in the saved access rules drops a revocation (open)](1225-damaged-access-rules.md). *Closed by [1362](1362-damaged-access-rules.md).*
+- [1226 Deep mode passes P4 without recomputing a checkpoint (open)](1226-deep-mode-passes-unchecked-checkpoints.md). *Closed by [1394](1394-deep-mode-passed-unchecked-checkpoints.md).*
 - [1331 Steps of another history were served](1331-steps-of-another-history-were-served.md)
 - [1360 A failover committed a command in an abandoned pool](1360-a-failover-committed-a-command-in-an-abandoned-pool.md)
 - [1361 A forgotten server answered reads](1361-a-forgotten-server-answered-reads.md)
@@ -110,9 +111,9 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0565 The handover gave up while the others were copying](0565-handover-gave-up-while-copying.md)
 - [0566 A planned stop could wait without limit](0566-planned-stop-without-limit.md)
 - [0567 Stopping servers counted each other's pinned checkpoint](0567-stopping-servers-count-each-others-pin.md)
-- [0568 The automatic pin moved backward](0568-automatic-pin-moves-backward.md)
-- [0569 A candidate from the time of a warning replaced the good pin](0569-candidate-saved-during-a-warning.md)
-- [0570 The automatic pin depended on the warnings alone (partly open)](0570-automatic-pin-and-wrong-warnings.md)
+- [0568 The automatic pin moved backward](0568-automatic-pin-moves-backward.md). *Superseded by [1380](../1380-generations-of-checkpoints.md).*
+- [0569 A candidate from the time of a warning replaced the good pin](0569-candidate-saved-during-a-warning.md). *Superseded by [1380](../1380-generations-of-checkpoints.md).*
+- [0570 The automatic pin depended on the warnings alone (partly open)](0570-automatic-pin-and-wrong-warnings.md). *Superseded by [1380](../1380-generations-of-checkpoints.md).*
 - [0571 Predictions used a corrupt pin](0571-predictions-keep-corrupt-pin.md)
 - [0572 A torn pin ended the server with SIGBUS](0572-truncated-pin-kills-server.md)
 - [0573 The pin was never copied into a deleted directory](0573-deleted-checkpoint-directory.md)
@@ -120,7 +121,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0575 A long prediction could stop commits](0575-long-prompt-holds-a-version.md)
 - [0576 A log exceeded its bound by one round](0576-log-exceeds-its-bound.md)
 - [0577 Read-only disks withheld their history](0577-read-only-disks-withhold-history.md)
-- [0578 The pin's space check kept a replaced zone out](0578-pin-space-blocks-replaced-zone.md)
+- [0578 The pin's space check kept a replaced zone out](0578-pin-space-blocks-replaced-zone.md). *Superseded by [1486](1486-a-checkpoint-without-space-stopped-training.md).*
 - [1486 A checkpoint without disk space stopped training](1486-a-checkpoint-without-space-stopped-training.md)
 - [0579 A server deleted the pin in another pool's directory](0579-foreign-directory-loses-pin.md)
 - [0580 Exchanged directories waited for each other's lock](0580-exchanged-directories-deadlock.md)
@@ -132,30 +133,34 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0586 Three writers ignore a replaced data directory](0586-writers-ignore-a-replaced-directory.md)
 - [0587 A disk fault during its start ends a server](0587-disk-fault-during-the-start.md)
 - [0880 A version written from memory had no manifest](0880-version-from-memory-lacks-its-manifest.md)
-- [0881 A zone that stopped first left the later steps in one zone](0881-stopped-zone-leaves-one-zone.md)
+- [0881 A zone that stopped first left the later steps in one zone](0881-stopped-zone-leaves-one-zone.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [0882 A server with a replaced disk served before it had copied](0882-replaced-disk-serves-before-copying.md)
 - [1030 An epoch's first commit counted a snapshot that it made obsolete](1030-first-commit-counts-an-obsolete-snapshot.md)
 - [1031 A pin could commit with all copies in one zone](1031-pin-in-one-zone.md)
 - [1032 A planned stop timed out with a last copy](1032-stop-timeout-with-a-last-copy.md)
 - [1033 A planned stop discarded the last copy in memory](1033-stop-discards-the-last-copy-in-memory.md)
 - [1034 An empty round cancelled the write before an exit](1034-empty-round-cancels-the-write-of-a-stop.md)
-- [1035 A zone acked alone if a planned stop had left it below the minimum](1035-stopped-zone-below-the-minimum.md)
+- [1035 A zone acked alone if a planned stop had left it below the minimum](1035-stopped-zone-below-the-minimum.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1036 Replacing a running server's disk could crash it](1036-disk-replacement-crashes-the-server.md)
 - [1037 A frozen disk blocked a server's start](1037-frozen-disk-blocks-the-start.md)
-- [1038 Planned stops leave a small pool with two copies (open)](1038-small-pools-ack-with-two-copies.md)
+- [1038 Planned stops leave a small pool with two copies (open)](1038-small-pools-ack-with-two-copies.md). *Closed by [1310](../1310-one-stored-durability-policy.md).*
 - [1039 A server that missed an empty round could not save the model](1039-empty-round-strands-the-last-copy.md)
 - [1040 A new disk could not take the last copy without etcd](1040-new-disk-needs-the-store.md)
 - [1094 A hung write outlasted the replacement of its disk](1094-a-hung-write-outlasted-its-disk.md)
 - [1138 A peer's empty copy of the pin was not repaired](1138-an-empty-copy-of-the-pin-was-not-repaired.md)
-- [1246 Commands that were queued at the stop of a zone left it without a copy](1246-queued-commands-outdated-a-stopped-zone.md)
-- [1248 A brief fault during the stop of a zone left that zone without a copy](1248-fault-during-a-zone-stop-left-no-copy.md)
-- [1249 After a pause of etcd, the stop of a zone counted as a failure](1249-zone-stop-counted-as-a-failure.md)
-- [1250 Nobody recorded the stop of a zone if the other one crashed meanwhile (partly open)](1250-zone-stop-during-a-power-loss.md)
+- [1246 Commands that were queued at the stop of a zone left it without a copy](1246-queued-commands-outdated-a-stopped-zone.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
+- [1248 A brief fault during the stop of a zone left that zone without a copy](1248-fault-during-a-zone-stop-left-no-copy.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
+- [1249 After a pause of etcd, the stop of a zone counted as a failure](1249-zone-stop-counted-as-a-failure.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
+- [1250 Nobody recorded the stop of a zone if the other one crashed meanwhile (partly open)](1250-zone-stop-during-a-power-loss.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1251 Servers deleted their outdated logs although the last version had no copy](1251-outdated-logs-deleted-without-a-copy.md)
 - [1252 A retried pin reported success without checking its copies](1252-retried-pin-without-copies.md)
-- [1253 A stop of all servers with a short skew counts as a zone's stop (open)](1253-a-skewed-stop-counts-as-a-zone-stop.md)
+- [1253 A stop of all servers with a short skew counts as a zone's stop (open)](1253-a-skewed-stop-counts-as-a-zone-stop.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1311 `check-removal` passed while steps were missing](1311-removal-while-steps-are-missing.md)
 - [1457 A damaged optimizer state of 0.2.0 counted as never stored](1457-a-damaged-optimizer-state-counted-as-never-stored.md)
+- [1471 An upgraded small pool kept two copies when it grew](1471-an-upgraded-small-pool-kept-two-copies.md)
+- [1472 `recover-metadata` lowered the policy](1472-recover-metadata-lowered-the-policy.md)
+- [1473 `check-removal` ignored the stored policy](1473-check-removal-ignored-the-policy.md)
+- [1474 The upgrade could destroy the identity file](1474-the-upgrade-could-destroy-the-identity-file.md)
 
 ## Membership and monitoring
 
@@ -195,10 +200,10 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1141 A gap before the last point hid the divergence of few devices](1141-a-gap-delayed-the-divergence-of-few-devices.md)
 - [1142 An outage prevented the backup of a pool that had lost its pin](1142-an-outage-prevented-a-backup-without-the-pin.md)
 - [1240 A member with a hung computation was admitted again at once](1240-hung-member-readmitted-at-once.md)
-- [1241 The advised `shrink` was refused while servers were exiting](1241-advised-shrink-was-refused.md)
+- [1241 The advised `shrink` was refused while servers were exiting](1241-advised-shrink-was-refused.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1242 The quarantine counted rehearsal's keys as devices](1242-quarantine-counted-rehearsal-keys.md)
 - [1243 `extend` showed a total that includes rehearsal beside the budget](1243-extend-reported-rehearsal-tokens.md)
-- [1244 A pool that a stopped zone had paused fired no critical alert](1244-stopped-zone-raised-no-stall.md)
+- [1244 A pool that a stopped zone had paused fired no critical alert](1244-stopped-zone-raised-no-stall.md). *Superseded by [1310](../1310-one-stored-durability-policy.md).*
 - [1245 A brief `low_copy_count` after a disk replacement (no bug)](1245-brief-low-copy-count.md)
 - [1247 A server hangs if a thread starts exactly at its memory limit (open)](1247-thread-start-hangs-at-a-memory-limit.md)
 - [1405 A restarted server showed old site totals, and stopped servers as unreachable](1405-a-restarted-server-showed-old-site-totals.md)
@@ -209,22 +214,22 @@ open when the entry was written. The [README](../../README.md) lists the current
 
 - [0650 An absent site was forgotten whenever rehearsal was off](0650-absent-site-forgotten.md)
 - [0651 A damaged base file entered the model](0651-damaged-base-weights.md)
-- [0652 The default gradient omitted tokens and logits](0652-sampled-gradients-by-default.md)
+- [0652 The default gradient omitted tokens and logits](0652-sampled-gradients-by-default.md). *Superseded by [1430](../1430-no-setting-gives-wrong-scalars.md).*
 - [0653 The default export omitted acked steps](0653-default-export-omitted-acked-steps.md)
-- [0654 Scalars with the wrong sign](0654-scalars-with-the-wrong-sign.md)
+- [0654 Scalars with the wrong sign](0654-scalars-with-the-wrong-sign.md). *Partly superseded by [1432](../1432-int16-forward-passes.md) and [1500](../1500-upload-encoding.md).*
 - [0655 Accepted settings that did not train](0655-high-momentum-and-other-settings.md)
 - [0656 Trimming dropped special tokens](0656-trimming-dropped-special-tokens.md)
 - [0657 `compare` reported a gap between unequal token counts](0657-compare-with-unequal-tokens.md)
 - [0658 `prepare` failed on a normalized BOS](0658-normalized-bos.md)
-- [0659 Untested AMX kernels were on by default](0659-untested-amx-kernels.md)
+- [0659 Untested AMX kernels were on by default](0659-untested-amx-kernels.md). *Superseded by [1430](../1430-no-setting-gives-wrong-scalars.md).*
 - [0660 Numerical tests that were loosened](0660-loosened-numerical-tests.md)
 - [0661 The kernel cache's checksum, and int32 sums](0661-kernel-cache-and-int32-sums.md)
 - [0662 A successor's budget, and the demo's export](0662-successors-budget-and-demo-export.md)
 - [0663 Small sites were not rehearsed](0663-small-sites-were-not-rehearsed.md)
 - [0940 `export --pinned` did not check its download](0940-export-of-a-damaged-or-replaced-pin.md)
-- [0941 The automatic pin advanced without evidence, or stopped with the clock](0941-automatic-pin-without-evidence.md)
+- [0941 The automatic pin advanced without evidence, or stopped with the clock](0941-automatic-pin-without-evidence.md). *Superseded by [1380](../1380-generations-of-checkpoints.md).*
 - [0942 A completion mixed two pins](0942-completion-across-two-pins.md)
-- [0943 Int8 passes train, although some scalars are far off (open)](0943-training-with-int8-passes.md)
+- [0943 Int8 passes train, although some scalars are far off (open)](0943-training-with-int8-passes.md). *Closed by [1430](../1430-no-setting-gives-wrong-scalars.md).*
 - [0944 Leads on pins and teachers that did not reproduce](0944-quality-leads-that-did-not-reproduce.md)
 - [1164 A returning server rehearsed for the rounds that it had missed](1164-a-returning-server-rehearsed-for-missed-rounds.md)
 - [1392 An export tokenized unlike its source, and did not name it](1392-an-export-tokenized-unlike-its-source.md)
@@ -274,7 +279,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0754 A server served its own damaged bundle](0754-a-server-served-its-own-damaged-bundle.md)
 - [0755 A missed ack was credited to other notes](0755-a-missed-ack-was-credited-to-other-notes.md)
 - [0756 A trim lost the recovered pass counts](0756-a-trim-lost-the-recovered-pass-counts.md)
-- [0757 Pass markers repeated or skipped notes](0757-pass-markers-repeated-or-skipped-notes.md)
+- [0757 Pass markers repeated or skipped notes](0757-pass-markers-repeated-or-skipped-notes.md). *Superseded by [1345](../1345-note-keys-replace-pass-markers.md).*
 - [0758 An idle device ignored a divergence](0758-an-idle-device-ignored-a-divergence.md)
 - [0759 A device without a step revealed no rollback](0759-a-device-without-a-step-revealed-no-rollback.md)
 - [0760 A starting device used a half-written line](0760-a-starting-device-used-a-half-written-line.md)
@@ -320,20 +325,20 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [0800 A missing export file passed the job's check](0800-a-missing-export-file-passed-the-jobs-check.md)
 - [0801 Leads on devices that changed nothing](0801-leads-on-devices-that-changed-nothing.md)
 - [0802 The tests left 21 GB behind](0802-the-tests-left-21-gb-behind.md)
-- [0803 A moved column or a stray quote was trained](0803-a-moved-column-or-a-stray-quote-was-trained.md)
+- [0803 A moved column or a stray quote was trained](0803-a-moved-column-or-a-stray-quote-was-trained.md). *Superseded by [1390](1390-the-notes-reader-guessed.md).*
 - [0804 A long unused field was refused](0804-a-long-unused-field-was-refused.md)
 - [0805 Named chat templates had no checksum](0805-named-chat-templates-had-no-checksum.md)
 - [0806 A server with an old disk copied nothing from memory](0806-an-old-disk-copied-nothing-from-memory.md)
 - [0807 Lost history prevented a waiting pool's backup](0807-lost-history-prevented-a-waiting-pools-backup.md)
 - [0808 A full disk prevented the last server's backup](0808-a-full-disk-prevented-the-last-backup.md)
-- [0970 An isolated pass marker was ignored](0970-an-isolated-pass-marker-was-ignored.md)
-- [0971 A new note that equals a trimmed one gets no pass](0971-a-new-note-that-equals-a-trimmed-one.md)
-- [0972 UTF-8 lines in an 8-bit file are trained garbled (open)](0972-utf-8-lines-in-an-8-bit-file.md)
+- [0970 An isolated pass marker was ignored](0970-an-isolated-pass-marker-was-ignored.md). *Superseded by [1345](../1345-note-keys-replace-pass-markers.md).*
+- [0971 A new note that equals a trimmed one gets no pass](0971-a-new-note-that-equals-a-trimmed-one.md). *Closed by [1346](1346-a-recurring-text-was-skipped.md).*
+- [0972 UTF-8 lines in an 8-bit file are trained garbled (open)](0972-utf-8-lines-in-an-8-bit-file.md). *Superseded by [1390](1390-the-notes-reader-guessed.md).*
 - [0973 A device stayed on a server that refused its download](0973-a-device-stayed-on-a-server-without-download-slots.md)
 - [0974 A damaged manifest left a wrong snapshot](0974-a-damaged-manifest-left-a-wrong-snapshot.md)
 - [0975 An unreadable block stopped a device at every start](0975-an-unreadable-block-stopped-a-device.md)
 - [0976 A reset forgot the passes of the acks that the pool kept](0976-a-reset-forgot-the-passes-of-kept-acks.md)
-- [0977 A replacement soon after a trim repeated the whole file](0977-a-replacement-after-a-trim-repeated-the-file.md)
+- [0977 A replacement soon after a trim repeated the whole file](0977-a-replacement-after-a-trim-repeated-the-file.md). *Closed by [1345](../1345-note-keys-replace-pass-markers.md).*
 - [0978 One damaged server behind a balancer ended devices](0978-one-damaged-server-behind-a-balancer-ended-devices.md)
 - [0979 A forked child kept the data directory locked](0979-a-forked-child-kept-the-directory-locked.md)
 - [0980 A completion took the ack of a step](0980-a-completion-took-the-ack-of-a-step.md)
@@ -344,13 +349,13 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1091 A quoted note was refused as joined rows](1091-a-quoted-note-was-refused-as-joined-rows.md)
 - [1092 A download ignored the timeout](1092-a-download-ignored-the-timeout.md)
 - [1093 The first completion after a pin timed out](1093-the-first-completion-after-a-pin-timed-out.md)
-- [1095 A rejected step cost its notes their passes](1095-a-rejected-step-cost-its-notes-their-passes.md)
+- [1095 A rejected step cost its notes their passes](1095-a-rejected-step-cost-its-notes-their-passes.md). *Closed by [1345](../1345-note-keys-replace-pass-markers.md).*
 - [1096 A reset forgot the passes that a replacement had recovered](1096-a-reset-forgot-recovered-passes.md)
 - [1097 A replacement repeated the passes beyond 255](1097-a-replacement-repeated-passes-beyond-255.md)
 - [1098 An interrupt during indexing gave notes wrong keys](1098-an-interrupt-gave-notes-wrong-keys.md)
 - [1099 A parent's exit unlocked the data directory of its child](1099-a-parents-exit-unlocked-the-directory.md)
 - [1100 A late file without a final newline was trained again](1100-a-late-file-without-a-final-newline.md)
-- [1101 A row of another width was trained as wrong text](1101-a-row-of-another-width-was-trained.md)
+- [1101 A row of another width was trained as wrong text](1101-a-row-of-another-width-was-trained.md). *Superseded by [1390](1390-the-notes-reader-guessed.md).*
 - [1102 A balancer mixed damaged ranges into every download](1102-a-balancer-mixed-damaged-ranges-into-every-download.md)
 - [1103 A growing file stayed invalid although it had become valid](1103-a-growing-file-stayed-invalid.md)
 - [1104 The example client credited a step to the wrong notes](1104-the-example-client-credited-the-wrong-notes.md)
@@ -363,7 +368,7 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1137 A title row left a growing file invalid](1137-a-title-row-left-a-file-invalid.md)
 - [1139 An outdated server list in an overload (no broken promise)](1139-an-outdated-server-list-in-an-overload.md)
 - [1160 The wait for a last line never ended](1160-the-wait-for-a-last-line-never-ended.md)
-- [1161 A split text was truncated if two spaces or a quote followed its comma](1161-a-split-text-before-a-quote-was-truncated.md)
+- [1161 A split text was truncated if two spaces or a quote followed its comma](1161-a-split-text-before-a-quote-was-truncated.md). *Superseded by [1390](1390-the-notes-reader-guessed.md).*
 - [1162 A closed generator keeps the directory locked (open)](1162-a-closed-generator-kept-the-directory-locked.md)
 - [1163 `fleet --first-device` was ignored with `--notes`](1163-first-device-was-ignored-with-notes.md)
 - [1260 A device with only invalid notes exited successfully](1260-a-device-with-only-invalid-notes-exited-successfully.md)
@@ -371,11 +376,12 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1262 A rewrite during a read spliced notes](1262-a-rewrite-during-a-read-spliced-notes.md)
 - [1263 A device reported idle while a last line was unused](1263-a-device-was-idle-beside-an-unused-last-line.md)
 - [1264 A reset to before a replacement repeated every pass](1264-a-reset-to-before-a-replacement-repeated-passes.md)
-- [1265 An accented UTF-8 line in a UTF-16 file was trained garbled](1265-an-accented-utf-8-line-in-a-utf-16-file.md)
+- [1265 An accented UTF-8 line in a UTF-16 file was trained garbled](1265-an-accented-utf-8-line-in-a-utf-16-file.md). *Superseded by [1390](1390-the-notes-reader-guessed.md).*
 - [1390 The notes reader guessed, and misread database exports](1390-the-notes-reader-guessed.md)
 - [1391 One site was enrolled in several spellings](1391-one-site-was-enrolled-in-several-spellings.md)
 - [1393 The balancer examples could not hold the fleet's connections](1393-balancers-closed-idle-devices.md)
 - [1394 Deep mode passed checkpoints that it had not recomputed](1394-deep-mode-passed-unchecked-checkpoints.md)
+- [1395 A damaged job without checksums was exported](1395-a-job-without-checksums-was-exported.md)
 - [1346 A text that recurred after a trim was skipped](1346-a-recurring-text-was-skipped.md)
 - [1347 Added notes vanished at a restart](1347-added-notes-vanished-at-a-restart.md)
 - [1456 Rows with omitted fields were refused, and three exports were misread](1456-rows-with-omitted-fields-were-refused.md)
@@ -384,7 +390,3 @@ open when the entry was written. The [README](../../README.md) lists the current
 - [1444 Released devices considered their bundle outdated](1444-released-devices-considered-their-bundle-outdated.md)
 - [1445 Note keys confirm guesses to the holder of a server's disk or a backup](1445-note-keys-confirm-guesses.md)
 - [1446 Each forked device imported `numpy.ma`](1446-each-forked-device-imported-numpy-ma.md)
-- [1471 An upgraded small pool kept two copies when it grew](1471-an-upgraded-small-pool-kept-two-copies.md)
-- [1472 `recover-metadata` lowered the policy](1472-recover-metadata-lowered-the-policy.md)
-- [1473 `check-removal` ignored the stored policy](1473-check-removal-ignored-the-policy.md)
-- [1474 The upgrade could destroy the identity file](1474-the-upgrade-could-destroy-the-identity-file.md)
