@@ -30,6 +30,14 @@ def start_twin(monkeypatch):
     return start_twin
 
 
+async def pause_and_replace_server(simulation, start_twin):
+    original = simulation.processes["s0"]
+    original.is_paused = True
+    twin = start_twin(simulation)
+    await simulation.wait_until(lambda: twin.member.get_status().state == "serving")
+    return original, twin
+
+
 @pytest.mark.parametrize("outage_seconds", [0, 20])
 @pytest.mark.parametrize("seed", range(3))
 def test_replaced_process_exits_and_does_not_disturb_the_pool(start_twin, seed, outage_seconds):
@@ -37,10 +45,7 @@ def test_replaced_process_exits_and_does_not_disturb_the_pool(start_twin, seed, 
 
     @run_after_warm_up(simulation)
     async def replace_paused_server():
-        original = simulation.processes["s0"]
-        original.is_paused = True
-        twin = start_twin(simulation)
-        await simulation.wait_until(lambda: twin.member.get_status().state == "serving")
+        original, twin = await pause_and_replace_server(simulation, start_twin)
         epoch = simulation.record.epoch
         simulation.cut_links["s0", "metadata"] += 1
         original.resume()
@@ -58,10 +63,7 @@ def test_replaced_process_exits_without_the_metadata_store(start_twin, is_succes
 
     @run_after_warm_up(simulation)
     async def replace_paused_server():
-        original = simulation.processes["s0"]
-        original.is_paused = True
-        twin = start_twin(simulation)
-        await simulation.wait_until(lambda: twin.member.get_status().state == "serving")
+        original, twin = await pause_and_replace_server(simulation, start_twin)
         if not is_successor_alive:
             twin.kill()
         simulation.cut_links["s0", "metadata"] += 1
