@@ -197,7 +197,7 @@ class Simulation:
         self.zones = {name: f"zone{index % zone_count}" for index, name in enumerate(self.names)}
         self.disks = {name: DiskImage() for name in self.names}
         self.processes = {}
-        self.policy = DEFAULT_POOL_POLICY.configure(
+        self.policy = DEFAULT_POOL_POLICY.configure_counts(
             min_copies or (2 if server_count < 3 else None), min_zones
         )
         first_record = PoolRecord(

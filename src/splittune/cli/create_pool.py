@@ -30,7 +30,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     job = JobDirectory(arguments.job_directory)
     settings = build_metadata_settings(arguments, job.load_settings().job_id)
-    policy = DEFAULT_POOL_POLICY.configure(arguments.min_copies, arguments.min_zones)
+    policy = DEFAULT_POOL_POLICY.configure_counts(arguments.min_copies, arguments.min_zones)
     marker = asyncio.run(create_pool(job, settings, policy))
     print_result(arguments, marker, f"Created pool_id={marker.pool_id}. Start its servers.")
     return 0

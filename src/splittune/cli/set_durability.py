@@ -19,5 +19,5 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client:
         size = client.set_policy(arguments.min_copies, arguments.min_zones)
     policy = DurabilityPolicy(size.min_member_count, size.min_zone_count)
-    print_result(arguments, size, f"The pool acks only with {policy.describe()}.")
+    print_result(arguments, size, f"The pool acks only with {policy.describe_counts()}.")
     return 0

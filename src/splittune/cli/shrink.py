@@ -18,6 +18,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client:
         size = client.shrink_pool(arguments.server_count)
     policy = DurabilityPolicy(size.min_member_count, size.min_zone_count)
-    text = f"The pool counts as one of {size.server_count} servers, and acks only with {policy.describe()}."
+    text = (
+        f"The pool counts as one of {size.server_count} servers, "
+        f"and acks only with {policy.describe_counts()}."
+    )
     print_result(arguments, size, text)
     return 0

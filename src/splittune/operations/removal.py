@@ -71,8 +71,8 @@ def list_removal_warnings(status: PoolStatus, member_ids: Collection[str]) -> li
     policy = _get_policy(status)
     if 0 < len(zones) < len(running_zones) and not is_durable(zones, policy):
         return [
-            f"the pool acks only with {policy.describe()}, and their stop leaves "
-            f"{get_attainable_policy(zones).describe()}; it then refuses steps until servers join, or "
+            f"the pool acks only with {policy.describe_counts()}, and their stop leaves "
+            f"{get_attainable_policy(zones).describe_counts()}; it then refuses steps until servers join, or "
             f"`splittune shrink --server-count {len(zones)}` accepts that"
         ]
     kinds = WarningKind.POLICY_UNMET, WarningKind.LOW_COPY_COUNT, WarningKind.MISSING_HISTORY

@@ -13,7 +13,7 @@ class DurabilityPolicy(msgspec.Struct, frozen=True):
     min_copy_count: Annotated[int, msgspec.Meta(ge=0, le=COPY_COUNT)]
     min_zone_count: Annotated[int, msgspec.Meta(ge=0, le=ZONE_COUNT)]
 
-    def describe(self) -> str:
+    def describe_counts(self) -> str:
         copies = "1 copy" if self.min_copy_count == 1 else f"{self.min_copy_count} copies"
         return f"{copies} in {self.min_zone_count} zone{'' if self.min_zone_count == 1 else 's'}"
 
@@ -52,7 +52,7 @@ class PoolPolicy(msgspec.Struct, frozen=True):
     def shrink_to(self, limit: DurabilityPolicy) -> "PoolPolicy":
         return PoolPolicy(self.current.lower_to(limit), self.configured)
 
-    def configure(self, min_copy_count: int | None, min_zone_count: int | None) -> "PoolPolicy":
+    def configure_counts(self, min_copy_count: int | None, min_zone_count: int | None) -> "PoolPolicy":
         """Each count applies at once. None leaves it unchanged."""
         current, configured = (
             DurabilityPolicy(min_copy_count or old.min_copy_count, min_zone_count or old.min_zone_count)

@@ -103,7 +103,7 @@ def test_record_and_manifest_of_a_stopped_zone_keep_their_encodings():
 
 
 def test_record_rebuilt_from_a_manifest_has_its_policy():
-    policy = DEFAULT_POOL_POLICY.configure(2, 2)
+    policy = DEFAULT_POOL_POLICY.configure_counts(2, 2)
     manifest = msgspec.msgpack.encode(msgspec.structs.replace(MANIFEST, policy=policy))
 
     record = decode_record(RELEASED_RECORD).commit_round(msgspec.msgpack.decode(manifest, type=Manifest))

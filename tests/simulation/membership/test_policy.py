@@ -44,7 +44,7 @@ async def set_policy(simulation, name, min_copies=None, min_zones=None):
         min_copy_count=min_copies, min_zone_count=min_zones, epoch=simulation.record.epoch
     )
     await simulation.processes[name].member.set_policy(request)
-    simulation.policy = simulation.policy.configure(min_copies, min_zones)
+    simulation.policy = simulation.policy.configure_counts(min_copies, min_zones)
     simulation.min_copy_count = min_copies or simulation.min_copy_count
     simulation.min_zone_count = min_zones or simulation.min_zone_count
 

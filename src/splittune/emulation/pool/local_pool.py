@@ -116,7 +116,7 @@ class LocalPool:
         self._first_port = first_port
         self._first_peer_port = first_peer_port
         self._is_temporary = is_temporary
-        self.policy = DEFAULT_POOL_POLICY.configure(min_copy_count, None)
+        self.policy = DEFAULT_POOL_POLICY.configure_counts(min_copy_count, None)
         self._initialized_directory: Path | None = None
         directory.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as self._resources:

@@ -30,8 +30,8 @@ def describe_unmet_policy(context: MemberContext) -> str:
     if not view.has_grace_period_elapsed or is_durable(zones, policy):
         return ""
     message = (
-        f"the pool acks only with {policy.describe()}, and the working servers allow "
-        f"{get_attainable_policy(zones).describe()}; it resumes when servers return or join"
+        f"the pool acks only with {policy.describe_counts()}, and the working servers allow "
+        f"{get_attainable_policy(zones).describe_counts()}; it resumes when servers return or join"
     )
     if len(zones) >= context.settings.min_member_count:
         message += f", or after `splittune shrink --server-count {len(zones)}`"
@@ -58,12 +58,12 @@ async def shrink_pool(context: MemberContext, request: ShrinkRequest) -> PoolSiz
 
 async def set_policy(context: MemberContext, request: PolicyRequest) -> PoolSize:
     def configure_record(record: PoolRecord) -> PoolRecord:
-        policy = record.get_policy().configure(request.min_copy_count, request.min_zone_count)
+        policy = record.get_policy().configure_counts(request.min_copy_count, request.min_zone_count)
         zones = [member.zone for member in record.members]
         if zones and not is_durable(zones, policy.current):  # They would run the next epoch.
             raise InvalidInputError(
-                f"the members allow only {get_attainable_policy(zones).describe()}; add servers before you "
-                f"require {policy.current.describe()}"
+                f"the members allow only {get_attainable_policy(zones).describe_counts()}; "
+                f"add servers before you require {policy.current.describe_counts()}"
             )
         return record if policy == record.get_policy() else replace(record.store_policy(), policy=policy)
 

@@ -108,7 +108,7 @@ class CheckpointReplicator:
             if not candidates:
                 raise PoolUnavailableError(
                     f"the checkpoint of version={checkpoint.version} has copies in {zones=}; "
-                    f"expected {policy.describe()}"
+                    f"expected {policy.describe_counts()}"
                 )
             needs_zone = len(set(zones)) < policy.min_zone_count
             info = min(
