@@ -13,3 +13,6 @@ started, so its peers could not read from it.
 **Tests.** `tests/simulation/storage/test_identity_upgrade.py`.
 
 **Cost.** The rename needs one free block, which the write in place did not on ext4. Until it succeeds, earlier releases do not refuse the directory.
+
+**Follow-up.** The file was replaced at any start. A server that was started on 0.4.0 beside an old pool could then not return to that pool's release
+(`test_servers_of_the_two_releases_refuse_each_other`). The replacement now waits until the pool's record has the new format.

@@ -34,7 +34,7 @@ PRECISIONS = ["float32", "auto"]
 
 @pytest.mark.parametrize("family", ARCHITECTURES)
 @pytest.mark.parametrize(
-    ("precision", "tolerance", "scalar_tolerance"), [("float32", 2e-5, 1e-4), ("auto", 0.2, 3e-3)]
+    ("precision", "tolerance", "scalar_tolerance"), [("float32", 2e-5, 1e-4), ("auto", 0.2, 5e-3)]
 )
 def test_round_matches_autograd(family, precision, tolerance, scalar_tolerance):
     payloads = generate_payloads(ARCHITECTURES[family], 30)

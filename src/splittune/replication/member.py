@@ -382,10 +382,13 @@ class Member:
                     )
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
+    def _is_identity_write_due(self) -> bool:
+        return self._context.log.needs_identity_write and self._context.view.record.has_current_format
+
     async def _record_start(self) -> None:
         self._is_start_recorded, log, record = True, self._context.log, self._context.view.record
         try:
-            if log.has_failed_identity_write:
+            if self._is_identity_write_due():
                 await log.write_pool_id(record.pool_id, record.job_id, record.base_digest)
             await self._start_files.record_start(self._context.info.incarnation, self._shared_settings)
         except OSError:  # A full disk must still be read.
@@ -397,7 +400,7 @@ class Member:
         while True:
             await context.signal.wait_until(
                 lambda: (
-                    not self._is_start_recorded
+                    (not self._is_start_recorded or self._is_identity_write_due())
                     and self.holds_copies
                     and context.committed_log.has_last_manifest(context.view.record)
                 )

@@ -208,6 +208,10 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         return Ancestry(self.branches or b"", self.version)
 
     @property
+    def has_current_format(self) -> bool:
+        return self.format_version == FORMAT_VERSION
+
+    @property
     def has_checksum(self) -> bool:
         return self.format_version >= _FIRST_CHECKSUMMED_FORMAT_VERSION
 

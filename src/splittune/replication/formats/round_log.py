@@ -61,7 +61,7 @@ def list_snapshot_parts(file: BlobFile, entry: LogEntry) -> dict[str, tuple[int,
 
 class RoundLog:
     def __init__(self, disk: Disk) -> None:
-        self.has_failed_identity_write = False
+        self.needs_identity_write = False
         self._disk = disk
 
     async def write_entry(self, entry: LogEntry, blobs: Mapping[str, Buffer]) -> None:
@@ -151,13 +151,13 @@ class RoundLog:
     async def write_pool_id(self, pool_id: str, job_id: str, base_digest: bytes) -> None:
         """Replace the identity file atomically."""
         blobs = {"pool_id": pool_id.encode(), "job_id": job_id.encode(), "base_digest": base_digest}
-        self.has_failed_identity_write = True
+        self.needs_identity_write = True
         name = _PARTIAL_PREFIX + _IDENTITY_NAME if await self.has_pool_id() else _IDENTITY_NAME
         await write_blob_file(self._disk, name, blobs, _DIRECTORY_FORMAT_VERSION)
         if name != _IDENTITY_NAME:
             await self._disk.rename_file(name, _IDENTITY_NAME)
             await self._disk.sync(_IDENTITY_NAME)
-        self.has_failed_identity_write = False
+        self.needs_identity_write = False
 
     async def has_current_identity(self) -> bool:
         """Return whether the identity file is intact and has this release's format version."""

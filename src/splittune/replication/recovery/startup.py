@@ -101,8 +101,10 @@ async def open_pool(
     if disk_pool_id is None:
         await log.write_pool_id(record.pool_id, job_id, base_digest)
     elif not await log.has_current_identity():
-        with suppress(OSError):  # A full disk must still be read. `Member` repeats the write.
-            await log.write_pool_id(record.pool_id, job_id, base_digest)
+        log.needs_identity_write = True  # `Member` makes up for a deferred or failed write.
+        if record.has_current_format:  # Until then, this server may return to the pool's release.
+            with suppress(OSError):  # A full disk must still be read.
+                await log.write_pool_id(record.pool_id, job_id, base_digest)
     elif not entries:  # The previous process may have ended between its write and its sync.
         await log.sync_pool_id()
     return record
