@@ -84,5 +84,5 @@ def test_servers_of_the_two_releases_refuse_each_other(deployment):
     pool.upgrade_servers(signal.SIGTERM)
     assert_same_state(expected_backup, deployment.create_backup(CURRENT, "after"))
 
-    restart_as(released, "identity has format_version=3; this release reads 1 to 2")
+    restart_as(released, "the pool record has format_version=5; this release reads 1 to 4")
     deployment.assert_promises_hold()
