@@ -36,3 +36,8 @@ deadline, since an invalid file never settles. Counting the segments of one long
 The start took 14.0 and 16.6 s, against 16.8 and 14.9 s. Different texts that recur exactly as in a rewrite are skipped.
 
 **Tests.** `tests/device/passes/test_removals.py`, from `test_slow_rewrite_in_place_repeats_no_pass` on.
+
+**Follow-up.** An independent, model-labelled test broke the first rule. After a truncation, two stock phrases in their earlier order sufficed, and cancelled the removals of the
+whole append: a daily rotation skipped 44 of 69 notes. Cancelling only the ordered part left 4, and requiring 8 texts, as for a copy, left none. Both now apply. A slow rewrite that
+stalls within its first 8 notes repeats them, so that test's first part grew from 3 notes to 8, and 3 notes now count as new. The tables above were not repeated.
+A checklist of 8 or more lines that recurs in a rotated file is still skipped unless it has ids. Whether this detector is worth that is open: without it, no such note is skipped.

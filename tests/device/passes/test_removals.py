@@ -59,7 +59,7 @@ def append_lines(path, lines):
 
 @pytest.mark.parametrize(
     ("notes", "boundaries"),
-    [(OLD_NOTES, [0, 40]), (OLD_NOTES, [10, 11, 39, 40]), (OLD_NOTES[30:] + NEW_NOTES, [0, 3, 30])],
+    [(OLD_NOTES, [0, 40]), (OLD_NOTES, [10, 11, 39, 40]), (OLD_NOTES[30:] + NEW_NOTES, [0, 8, 30])],
 )
 def test_slow_rewrite_in_place_repeats_no_pass(pool, open_device, write_notes, notes, boundaries):
     with open_device(notes=(path := write_notes(*OLD_NOTES))) as device:
@@ -112,6 +112,8 @@ def test_file_that_is_completed_after_the_start_repeats_no_pass(
         (OLD_NOTES, [], [OLD_NOTES[::-1]]),
         (OLD_NOTES, [], [NEW_NOTES, OLD_NOTES]),
         (OLD_NOTES, [], [[note] for note in OLD_NOTES[:3]]),
+        (OLD_NOTES, [], [OLD_NOTES[30:33]]),
+        (OLD_NOTES, [], [[*OLD_NOTES[:2], "other", *OLD_NOTES[:1:-1]]]),
         (["ok"] * 10, [], [["ok"] * 10]),
     ],
 )

@@ -17,9 +17,9 @@ from splittune.device.passes.note_index import NoteIndex, NoteKind
 from splittune.device.passes.packer import NotePacker
 from splittune.device.passes.removals import RemovalLog
 
-# The number of different texts that must return together: after a rewrite in place, and otherwise.
-_MIN_REWRITTEN_TEXT_COUNT = 2
-_MIN_COPIED_TEXT_COUNT = 8
+# The number of different texts that must return together: at first, and once a rewrite is recognized.
+_MIN_FIRST_TEXT_COUNT = 8
+_MIN_LATER_TEXT_COUNT = 2
 _MAX_WAIT_SECONDS = 4.0
 _SAMPLE_SIZE = 64  # Of the returned segments whose texts are compared.
 
@@ -40,7 +40,7 @@ class RewriteDetector:
         self._version: FileVersion | None = None
         # Of the file before its rewrite. Empty if they are unknown, and None if the file is not tracked.
         self._earlier_keys: Keys | None = None
-        self._min_text_count = _MIN_COPIED_TEXT_COUNT
+        self._min_text_count = _MIN_FIRST_TEXT_COUNT
         self._is_prefix_restored = True  # No tracked note has started a new generation.
         self._ends_with_new_note = False  # It may be half a line.
         self.is_undecided = False  # Too few notes have returned so far, and the writer may add more.
@@ -75,23 +75,25 @@ class RewriteDetector:
         is_in_place = self._version is not None and version.inode_count == self._version.inode_count
         # In an unchanged version, only half a line can have lost its key.
         if (start < len(checked_keys) and version != self._version) or not (self._version or start):
-            self._track_file(checked_keys, is_in_place)
+            self._track_file(checked_keys)
+            if is_in_place and self._count_texts(0, start) >= _MIN_FIRST_TEXT_COUNT:
+                self._min_text_count = _MIN_LATER_TEXT_COUNT
             return
         if self._ends_with_new_note and start == len(checked_keys) < len(keys):
             self._track_file(None)
         self._ends_with_new_note &= start == len(checked_keys)
         if not is_in_place:
-            self._min_text_count = _MIN_COPIED_TEXT_COUNT
+            self._min_text_count = _MIN_FIRST_TEXT_COUNT
         if self._earlier_keys is not None and start < len(keys) and len(self._removals.recent_keys):
             self._check_append(self._earlier_keys, keys, start, is_settled)
 
-    def _track_file(self, earlier_keys: Keys | None, is_in_place: bool = False) -> None:
+    def _track_file(self, earlier_keys: Keys | None) -> None:
         self._earlier_keys, self._is_prefix_restored, self._ends_with_new_note = earlier_keys, True, False
-        self._min_text_count = _MIN_REWRITTEN_TEXT_COUNT if is_in_place else _MIN_COPIED_TEXT_COUNT
+        self._min_text_count = _MIN_FIRST_TEXT_COUNT
         self._removals.forget_recent_keys()
 
     def _check_append(self, earlier_keys: Keys, keys: Keys, start: int, is_settled: bool) -> None:
-        """Restore keys[start:] if they begin with a part of the earlier file."""
+        """Restore the leading ones of keys[start:] if they are a part of the earlier file."""
         first = start  # Of the segments that are evidence.
         if len(earlier_keys):
             first = max(start - 1, 0)
@@ -107,10 +109,10 @@ class RewriteDetector:
             end = start + int(np.append(self._removals.is_recently_removed(keys[start:]), False).argmin())
             is_ordered = True
         if is_ordered and end > start and self._count_texts(first, end) >= self._min_text_count:
-            self._removals.restore_notes(keys[start:])
+            self._removals.restore_notes(keys[start:end])
             self._is_prefix_restored = True
             if len(earlier_keys):
-                self._min_text_count = _MIN_REWRITTEN_TEXT_COUNT
+                self._min_text_count = _MIN_LATER_TEXT_COUNT
         elif is_ordered and end == len(keys) and not is_settled:
             self.is_undecided = True
         elif end > start:
