@@ -190,6 +190,8 @@ def test_full_etcd_is_named_and_a_server_without_etcd_reports_the_state_of_the_p
             set_space_alarm(etcd, "ACTIVATE")
             assert device.submit_step(ticket).cause == "unavailable"
         wait_until(lambda: client.get_status().pool_state == "unavailable")
+        # The servers stop serving at different times, and each distinct cause has its own warning.
+        wait_until(lambda: all("NOSPACE" in server.detail for server in client.get_status().servers))
         message = get_warnings(client)["server_down"]
         assert "NOSPACE" in message and "etcdctl alarm disarm" in message
 
