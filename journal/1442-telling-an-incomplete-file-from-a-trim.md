@@ -1,5 +1,7 @@
 # Telling an incomplete file from a trim
 
+*Superseded by [1600](bugs/1600-a-recurring-checklist-was-skipped.md), which removed the detector.*
+
 **Problem.** A note that was missing for 2 s [counted as removed](bugs/1346-a-recurring-text-was-skipped.md). So `export > notes.txt` with a slow exporter, or a
 slow copy to a replacement, repeated all passes of the late notes.
 

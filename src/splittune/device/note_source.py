@@ -9,7 +9,7 @@ import zlib
 from array import array
 from collections.abc import Iterable
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
 
 from splittune.common.errors import InvalidInputError
 from splittune.device.note_store import NoteStore
@@ -30,13 +30,6 @@ class _FileChangedError(Exception):
     """The file changed during a read, which may have joined two versions of it or used half a line."""
 
 
-class FileVersion(NamedTuple):
-    """An append leaves it unchanged."""
-
-    inode_count: int = 0  # How often another file has replaced the notes file.
-    rewrite_count: int = 0
-
-
 class NoteSource:
     def __init__(
         self,
@@ -55,7 +48,6 @@ class NoteSource:
         self._added_position = self._deletion_count = 0  # The store's last copied note, and its deletions.
         self._change_count: int | None = None  # The store's, if _texts has all its notes.
         self._has_list = True
-        self.file_version: FileVersion | None = None  # None for a list.
         self._reader: NotesReader | None = None  # None after an error.
         self._offset = self._fingerprint = 0  # The size and fingerprint of the content that was read.
         self._is_content_invalid = False  # No append can correct it.
@@ -64,7 +56,7 @@ class NoteSource:
         self._pending_deadline: float | None = None  # None until a caller waits for the held line.
         if isinstance(notes, str | os.PathLike):
             self._path = path = Path(notes)
-            self._file_state, self.file_version = _get_file_state(path), FileVersion()
+            self._file_state = _get_file_state(path)
             self._read_first_notes(path)
             if not self._texts:
                 logger.warning("%s has no notes yet", path)
@@ -144,12 +136,6 @@ class NoteSource:
             None,
         )
 
-    def _count_changes(self, inode_count: int = 0, rewrite_count: int = 0) -> None:
-        if version := self.file_version:
-            self.file_version = FileVersion(
-                version.inode_count + inode_count, version.rewrite_count + rewrite_count
-            )
-
     def _delay_completion(self) -> None:
         self._completion_time = time.monotonic() + UNTERMINATED_LINE_DELAY_SECONDS
 
@@ -192,7 +178,6 @@ class NoteSource:
         else:
             self._delay_completion()
             (inode, size_bytes, _), (previous_inode, previous_bytes, _) = self._file_state, previous_state
-            self._count_changes(inode_count=inode != previous_inode)
             may_be_appended = inode == previous_inode and size_bytes > previous_bytes
         is_complete = self._completion_time is None
         with open_input_file(path) as file:
@@ -208,8 +193,6 @@ class NoteSource:
                         return
                     except (LineExtendedError, InvalidInputError):  # A late header changes the format.
                         file.seek(0)
-            else:
-                self._count_changes(rewrite_count=1)
             self._read_whole_file(path, file, is_complete=is_complete)
 
     def _read_whole_file(self, path: Path, file: BinaryIO, *, is_complete: bool) -> None:

@@ -24,7 +24,6 @@ from splittune.device.passes.legacy import LegacyPasses
 from splittune.device.passes.note_index import NoteKind
 from splittune.device.passes.packer import NotePacker
 from splittune.device.passes.removals import RemovalLog
-from splittune.device.passes.rewrites import RewriteDetector
 from splittune.device.replay.front import Front, read_header
 from splittune.device.runtime import FrontRuntime
 from splittune.device.upload_log import SentStep, UploadLog
@@ -38,7 +37,6 @@ SNAPSHOT_FILE_NAME = "snapshot.safetensors"
 TICKET_FILE_NAME = "ticket"
 UPLOAD_LOG_FILE_NAME = "uploads.log"
 REMOVAL_LOG_FILE_NAME = "removals.log"
-LISTED_KEYS_FILE_NAME = "listed-segment-keys"
 
 logger = logging.getLogger(__name__)
 
@@ -159,7 +157,6 @@ class FrontState(DeviceState):
         self._removals = RemovalLog(
             directory / REMOVAL_LOG_FILE_NAME, packer, sync_writes=options.sync_writes
         )
-        self._rewrites = RewriteDetector(directory / LISTED_KEYS_FILE_NAME, packer, self._removals)
         self._legacy = LegacyPasses(
             directory, packer, self.step_count, marker_secret, sync_writes=options.sync_writes
         )
@@ -191,8 +188,6 @@ class FrontState(DeviceState):
             return packer.has_notes
 
     def is_waiting_for_notes(self) -> bool:
-        if self._rewrites.is_undecided:
-            return True
         has_notes = self.packer.has_notes
         if self._notes is None or (has_notes and not self._legacy.markers.has_unmatched_marker):
             return False
@@ -302,8 +297,6 @@ class FrontState(DeviceState):
         with self._update_packer() as packer:
             self._removals.is_outdated |= texts is not packer.index.texts
             packer.set_notes(texts)
-            if (notes := self._notes) is not None and notes.file_version:
-                self._rewrites.check_notes(notes.file_version, is_settled=notes.is_settled)
             self._removals.record_duplicates()
             self._legacy.recover_passes(self.step_count)
 

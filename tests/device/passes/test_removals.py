@@ -1,5 +1,6 @@
 """A text that recurs after its note was removed is a new note."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -57,49 +58,43 @@ def append_lines(path, lines):
         file.writelines(f"{line}\n" for line in lines)
 
 
-@pytest.mark.parametrize(
-    ("notes", "boundaries"),
-    [(OLD_NOTES, [0, 40]), (OLD_NOTES, [10, 11, 39, 40]), (OLD_NOTES[30:] + NEW_NOTES, [0, 8, 30])],
-)
-def test_slow_rewrite_in_place_repeats_no_pass(pool, open_device, write_notes, notes, boundaries):
-    with open_device(notes=(path := write_notes(*OLD_NOTES))) as device:
+@pytest.mark.parametrize("rotation", ["rename", "truncation", "restart", "replacement"])
+def test_checklist_that_recurs_in_its_order_gets_its_passes(pool, open_device, write_notes, rotation):
+    checklist = OLD_NOTES[:12]
+    with contextlib.ExitStack() as stack:
+        device = stack.enter_context(open_device(notes=(path := write_notes(*checklist))))
         device.train(1000)
-        path.write_text("")
-        for start, end in itertools.pairwise([0, *boundaries]):
-            append_lines(path, notes[start:end])
-            device.train(1000)
-    with open_device(notes=path) as device:
+        if rotation == "replacement":
+            write_notes("other")
+        elif rotation == "truncation":
+            path.write_text("")
+        else:
+            write_notes()
+        if rotation in ("restart", "replacement"):
+            stack.close()
+            device = stack.enter_context(open_device("state" if rotation == "restart" else rotation, path))
         device.train(1000)
-
-    assert count_trained_notes(pool) == dict.fromkeys(OLD_NOTES + notes, PASS_COUNT)
-
-
-def test_rewrite_that_stalls_within_a_line_repeats_no_pass(pool, open_device, write_notes):
-    with open_device(notes=(path := write_notes(*OLD_NOTES))) as device:
-        device.train(3)
-        content = path.read_text()
-        with path.open("w") as file:
-            for part in (content[:100], content[100:102], content[102:]):
-                file.write(part)
-                file.flush()
-                device.train(1000)
+        append_lines(path, checklist)
+        device.train(1000)
 
     counts = count_trained_notes(pool)
-    assert {counts[note] for note in OLD_NOTES} == {PASS_COUNT}
+    assert {counts[note] for note in checklist} == {2 * PASS_COUNT}
 
 
 @pytest.mark.parametrize("directory_name", ["state", "replacement"])
-@pytest.mark.parametrize("boundaries", [[0, 8, 40], [5, 20, 32, 40]])
-def test_file_that_is_completed_after_the_start_repeats_no_pass(
-    pool, open_device, write_notes, directory_name, boundaries
-):
-    with open_device(notes=write_notes(*OLD_NOTES)) as device:
+def test_incomplete_file_with_ids_repeats_no_pass(pool, tmp_path, write_notes, directory_name):
+    rows = [f"{index},{note}" for index, note in enumerate(OLD_NOTES)]
+    notes_format = NotesFormat(id_column="row")
+    path = write_notes("row,text", *rows, name="notes.csv")
+    with Device(pool.urls, pool.credential, tmp_path / "state", path, notes_format=notes_format) as device:
         device.train(1000)
-    with open_device(directory_name, path := write_notes(*OLD_NOTES[: boundaries[0]])) as device:
+    write_notes("row,text", *rows[:3], name="notes.csv")
+    with Device(
+        pool.urls, pool.credential, tmp_path / directory_name, path, notes_format=notes_format
+    ) as device:
         device.train(1000)
-        for start, end in itertools.pairwise(boundaries):
-            append_lines(path, OLD_NOTES[start:end])
-            device.train(1000)
+        append_lines(path, rows[3:])
+        device.train(1000)
 
     assert count_trained_notes(pool) == dict.fromkeys(OLD_NOTES, PASS_COUNT)
 
@@ -117,7 +112,7 @@ def test_file_that_is_completed_after_the_start_repeats_no_pass(
         (["ok"] * 10, [], [["ok"] * 10]),
     ],
 )
-def test_texts_that_do_not_continue_a_rewrite_are_new(
+def test_texts_that_return_after_a_truncation_are_new(
     pool, open_device, write_notes, old_notes, kept_notes, batches
 ):
     with open_device(notes=(path := write_notes(*old_notes))) as device:
@@ -132,24 +127,13 @@ def test_texts_that_do_not_continue_a_rewrite_are_new(
     assert count_trained_notes(pool) == {text: count * PASS_COUNT for text, count in counts.items()}
 
 
-def test_one_long_text_does_not_count_as_a_rewrite(open_device, write_notes):
+def test_long_text_that_returns_is_new(open_device, write_notes):
     with open_device(notes=(path := write_notes("~" * 300))) as device:
         step_count = device.train(1000)
         path.write_text("")
         device.train(1000)
         append_lines(path, ["~" * 300])
         assert device.train(1000) == step_count
-
-
-def test_wait_for_a_rewrite_ends_if_the_file_becomes_invalid(open_device, write_notes):
-    with open_device(notes=(path := write_notes("a", "b"))) as device:
-        device.train(1000)
-        path.write_text("")
-        device.train(1000)
-        append_lines(path, ["a"])
-        device.warm_up()
-        path.write_bytes(b"a\n\xff\n")
-        assert device.run_step(timeout_seconds=10).ack
 
 
 def test_damaged_removal_log_skips_no_note(open_device, tmp_path):

@@ -108,11 +108,6 @@ class KeyCounter:
         self._runs.append(np.concatenate(runs))
         self._runs[-1].sort()
 
-    def discard_keys(self, keys: Keys) -> None:
-        if len(keys):
-            runs = (run[np.isin(run, keys, invert=True)] for run in self._runs)
-            self._runs = [run for run in runs if len(run)]
-
     def iterate_batches(self, omitted_batches: Iterable[Keys] = ()) -> Iterator[Keys]:
         """Yield the keys that omitted_batches lack, each once for every run that has it."""
         selections = [np.insert(run[1:] != run[:-1], 0, True) for run in self._runs]

@@ -42,12 +42,12 @@ class PassCounts:
         """Return the pass count of each segment in its current generation, and its next note key."""
         progress = self.get_progress(segment_keys)
         if len(self.removed_keys):
-            offsets = self.find_removed_offsets(segment_keys)
+            offsets = self._find_removed_offsets(segment_keys)
             is_removed = offsets >= 0 if ignores_removal is None else (offsets >= 0) & ~ignores_removal
             progress[is_removed] = self._get_next_generation(offsets[is_removed])
         return progress % self._generation_size, segment_keys + progress.astype(np.uint64) + np.uint64(1)
 
-    def find_removed_offsets(self, segment_keys: Keys) -> Counts:
+    def _find_removed_offsets(self, segment_keys: Keys) -> Counts:
         """Return the distance from each segment key to the removed key of its latest generation, or -1."""
         offsets = self._find_highest_offsets(segment_keys)
         highest_keys = segment_keys + offsets.astype(np.uint64)

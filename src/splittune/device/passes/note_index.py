@@ -74,9 +74,9 @@ class NoteIndex:
         batches, self._new_duplicates = self._new_duplicates, []
         return batches
 
-    def select_keys(self, kind: NoteKind, start_index: int = 0) -> Keys:
-        is_selected = np.frombuffer(self.kinds, np.uint8)[start_index:] == kind
-        return np.asarray(np.frombuffer(self.segment_keys, np.uint64)[start_index:][is_selected])
+    def select_keys(self, kind: NoteKind) -> Keys:
+        is_selected = np.frombuffer(self.kinds, np.uint8) == kind
+        return np.asarray(np.frombuffer(self.segment_keys, np.uint64)[is_selected])
 
     def load_segment(self, index: int) -> TokenIds:
         if (location := self._locations[index]) < 0:

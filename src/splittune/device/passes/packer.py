@@ -85,7 +85,7 @@ class NotePacker:
         texts: Iterable[str] = (),
         temporary_directory: Path | None = None,
     ) -> None:
-        self.tokenizer = tokenizer
+        self._tokenizer = tokenizer
         self._settings = settings
         self._temporary_directory = temporary_directory
         self._suspect_keys: set[int] = set()  # Each was in a rejected step with others.
@@ -160,7 +160,7 @@ class NotePacker:
     def _replace_notes(self, texts: Sequence[str] | TextList) -> None:
         max_token_count = self._settings.max_step_tokens
         self.index = NoteIndex(
-            texts, self.tokenizer.encode_segments, max_token_count, self._temporary_directory
+            texts, self._tokenizer.encode_segments, max_token_count, self._temporary_directory
         )
         self.schedule = SegmentSchedule(self.index, self.counts, max_token_count)
         self._calibrated_count = 0

@@ -9,14 +9,12 @@ import numpy as np
 
 from splittune.device.frame_file import FrameFile, read_frames
 from splittune.device.passes.compact import Counts, KeyCounter, Keys
-from splittune.device.passes.counts import Flags
 from splittune.device.passes.note_index import derive_segment_key
 from splittune.device.passes.packer import NotePacker
 
 # A note may be missing for a moment because its file is being rewritten.
 REMOVAL_DELAY_SECONDS = 2.0
 
-_RESTORE_BATCH_SIZE = 2**17  # Each batch costs a pass over all removed keys.
 _NO_KEYS = np.empty(0, np.uint64)
 
 
@@ -27,7 +25,6 @@ class _Change(NamedTuple):
     generation_keys: Keys = _NO_KEYS  # See `PassCounts.derive_generation_keys`.
     added_duplicates: Keys = _NO_KEYS  # A text key for each note that equals an earlier one.
     removed_duplicates: Keys = _NO_KEYS
-    restored_keys: Keys = _NO_KEYS  # Earlier removed_keys whose notes an incomplete file had lacked.
 
 
 class RemovalLog:
@@ -47,7 +44,6 @@ class RemovalLog:
         self._added_duplicates, self._removed_duplicates = KeyCounter(), KeyCounter()
         self._pending = _Change()  # What has been missing since REMOVAL_DELAY_SECONDS before _deadline.
         self._deadline = 0.0
-        self.recent_keys = KeyCounter()  # The removed keys that `restore_notes` may cancel.
         self._has_had_notes = False  # In the file or list. An empty frame records it.
         self.is_outdated = True  # Set it when the notes are replaced, or passes of other notes are counted.
         for body in read_frames(path):
@@ -91,31 +87,12 @@ class RemovalLog:
             self._record_change(_Change(generation_keys=generation_keys, removed_duplicates=duplicates))
         for start in range(0, len(removed.removed_keys), KeyCounter.BATCH_SIZE):
             self._record_change(_Change(removed.removed_keys[start : start + KeyCounter.BATCH_SIZE]))
-        self.recent_keys.add_keys(removed.removed_keys)
         self._deadline = time.monotonic() + REMOVAL_DELAY_SECONDS
-
-    def restore_notes(self, segment_keys: Keys) -> None:
-        """Cancel the recent removal of any of these segments, so that it continues its count."""
-        for start in range(0, len(segment_keys), _RESTORE_BATCH_SIZE):
-            keys, is_recent = self._find_recent_keys(segment_keys[start : start + _RESTORE_BATCH_SIZE])
-            if is_recent.any():
-                self._record_change(_Change(restored_keys=keys[is_recent]))
-
-    def is_recently_removed(self, segment_keys: Keys) -> Flags:
-        return self._find_recent_keys(segment_keys)[1]
-
-    def forget_recent_keys(self) -> None:
-        self.recent_keys = KeyCounter()
 
     def record_removed_additions(self, earlier_keys: Keys) -> None:
         """Start a new generation of each of earlier_keys, of `NoteKind.ADDED`, that the notes now lack."""
         if len(keys := np.setdiff1d(earlier_keys, np.array(self._packer.index.segment_keys, np.uint64))):
             self._record_change(_Change(generation_keys=self._packer.counts.derive_generation_keys(keys)))
-
-    def _find_recent_keys(self, segment_keys: Keys) -> tuple[Keys, Flags]:
-        offsets = self._packer.counts.find_removed_offsets(segment_keys)
-        keys = segment_keys + offsets.astype(np.uint64)
-        return keys, (offsets >= 0) & (self.recent_keys.get_counts(keys) > 0)
 
     def _find_missing_notes(self, has_list: bool) -> _Change:
         index = self._packer.index
@@ -160,11 +137,10 @@ class RemovalLog:
     def _apply_change(self, change: _Change) -> None:
         self._has_had_notes |= not any(map(len, change))
         self._packer.counts.removed_keys.add_keys(change.removed_keys)
-        self._packer.counts.removed_keys.discard_keys(change.restored_keys)
         self._packer.counts.add_keys(change.generation_keys, is_local=True)
         self._added_duplicates.add_keys(change.added_duplicates)
         self._removed_duplicates.add_keys(change.removed_duplicates)
-        if len(change.generation_keys) or len(change.restored_keys):
+        if len(change.generation_keys):
             self._packer.schedule.clear_queue()
 
 
