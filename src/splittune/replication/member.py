@@ -20,6 +20,7 @@ from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import POLL_INTERVAL_SECONDS, PoolView
 from splittune.replication.context import MemberContext
+from splittune.replication.exchange.timeline import RoundTracer
 from splittune.replication.formats.history_files import HistoryFiles
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.formats.pool_record import LostCommitError, PoolRecord, TicketLimit
@@ -63,7 +64,6 @@ from splittune.replication.recovery.startup import (
 )
 from splittune.replication.recovery.state_export import HeldState, hold_state
 from splittune.replication.rounds.runner import EpochRunner
-from splittune.replication.rounds.timeline import RoundTracer
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.replica import Replica
 from splittune.replication.storage.committed_log import CommittedLog

@@ -10,8 +10,8 @@ from splittune.job import server_cost
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.control import SetPaused
 from splittune.protocol.messages import Ack, RefusalCause
+from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.rounds.attempt import RoundAttempt
-from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.computation import Computation
 from tests.simulation.harness import Simulation, StepQueue
 from tests.simulation.test_scenarios import run_after_warm_up

@@ -25,7 +25,7 @@ from splittune.operations.verification.executors import (
 from splittune.operations.verification.read_recorder import digest_weights
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.replication.rounds.owners import select_tile_arithmetics
+from splittune.replication.exchange.owners import select_tile_arithmetics
 
 
 class Batch(NamedTuple):

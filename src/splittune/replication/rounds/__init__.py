@@ -1,1 +1,1 @@
-"""The rounds of an epoch: plan, computation, exchange and commit."""
+"""The rounds of an epoch: plan, computation and commit."""

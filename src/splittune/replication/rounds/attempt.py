@@ -14,8 +14,7 @@ discards. `RoundCommit` then makes the result durable (journal/0242).
 """
 
 import asyncio
-import itertools
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 import msgspec
@@ -24,10 +23,12 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_all, run_until_first
 from splittune.protocol.arithmetic import collapse_arithmetics
 from splittune.protocol.control import Command
+from splittune.replication.exchange.channel import RoundChannel
+from splittune.replication.exchange.scores import exchange_scores, list_scoring_ranks
+from splittune.replication.exchange.tiles import TileExchange
 from splittune.replication.formats.peer_messages import MemberScores, Proposal, RoundPlan, Topic
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.interface import PendingStep
-from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, StateDigestError
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.coordinator import RoundCoordinator
@@ -40,8 +41,6 @@ from splittune.replication.rounds.plan import (
 )
 from splittune.replication.rounds.stragglers import Demotion, find_late_ranks
 
-_CONCURRENT_REDUCTION_COUNT = 32
-_TILES_PER_YIELD = 8  # Staging a tile can lose the GIL, and regaining it can take 3 ms (journal/0450).
 # Queue lengths, in full rounds. From the first, a member takes its steps while it still computes the parent's
 # gradients. From the second, they would not all fit between the parent's updates and the deadline.
 _EARLY_TAKE_ROUNDS = 0.9
@@ -88,7 +87,9 @@ class RoundAttempt:
             await run_all([self._coordinator.run(), self._receive_plan()])
         else:
             await self._receive_plan()
-        await run_all([self._send_gradients(), self._reduce_tiles(), self._stage_tiles()])
+        exchange = TileExchange(channel, self.plan, self._state.trainer, self._state.activity, self.updates)
+        reduction = exchange.reduce_tiles(self._parent.is_staged)
+        await run_all([self._send_gradients(exchange), reduction, self._stage_tiles(exchange)])
 
     async def collect_result(self, branch_tag: int) -> RoundResult:
         """Call it once the parent is applied, beside `exchange_tiles`. Raises RoundAbortedError."""
@@ -96,12 +97,9 @@ class RoundAttempt:
         digest = await state.activity.track_operation(state.trainer.compute_digest())
         digest += state.ledger.compute_digest()
         await self.has_plan.wait()
-        plan, ranks = self.plan, self._list_scoring_ranks()
-        if channel.rank in ranks:
-            channel.send_message(channel.ranks, Topic.SCORES, value=await self._encode_scores(digest))
-        values = await channel.receive_values(Topic.SCORES, ranks)
-        self.timeline.record_event("scores")
-        scores = [msgspec.msgpack.decode(value, type=MemberScores) for value in values]
+        plan, ranks = self.plan, list_scoring_ranks(channel, self.plan)
+        own_scores = await self._build_scores(digest) if channel.rank in ranks else None
+        scores = await exchange_scores(channel, plan, own_scores)
         _check_digests(
             digest, [s.state_digest for rank, s in zip(ranks, scores, strict=True) if rank != channel.rank]
         )
@@ -130,7 +128,9 @@ class RoundAttempt:
                     arrival_times.get(Topic.GRADIENT, ())
                 )
             elif not ranks:
-                ranks = set(self._list_scoring_ranks()).difference(arrival_times.get(Topic.SCORES, ()))
+                ranks = set(list_scoring_ranks(channel, self.plan)).difference(
+                    arrival_times.get(Topic.SCORES, ())
+                )
             if self._coordinator and not ranks:
                 ranks = set(channel.ranks).difference(arrival_times.get(Topic.DURABLE, ()))
         elif self._coordinator:
@@ -172,11 +172,6 @@ class RoundAttempt:
                 "thread_seconds": {k: round(v, 4) for k, v in computation.report.thread_seconds.items()},
             }
         timeline.tracer.write_round(timeline)
-
-    def _list_scoring_ranks(self) -> list[int]:
-        """Return the members whose state has affected the round, or all instead of a single one."""
-        ranks = {self.channel.coordinator_rank, *self.plan.owners, *self.plan.list_computing_ranks()}
-        return sorted(ranks if len(ranks) > 1 else self.channel.ranks)
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel
@@ -264,67 +259,20 @@ class RoundAttempt:
             await self.computation.cancel()
             self.computation = None
 
-    async def _send_gradients(self) -> None:
-        async def send_gradients(computation: Computation) -> None:
-            async for index, gradient in computation.iterate_gradients():
-                self.channel.send_message([self.plan.owners[index]], Topic.GRADIENT, index, body=gradient)
-
+    async def _send_gradients(self, exchange: TileExchange) -> None:
         if computation := self.computation:
-            work = run_all([send_gradients(computation), computation.get_scores()])
+            work = run_all(
+                [exchange.send_gradients(computation.iterate_gradients()), computation.get_scores()]
+            )
             await self._state.activity.track_operation(work, computation.relative_cost)
         self.timeline.record_event("gradients_sent")
 
-    async def _reduce_tiles(self) -> None:
-        state, channel, plan = self._state, self.channel, self.plan
-        computing_ranks = plan.list_computing_ranks()
-        tile_count = plan.owners.count(channel.rank) if computing_ranks else 0
-        gradients: defaultdict[int, dict[int, Buffer]] = defaultdict(dict)  # By tile, then by rank.
-        # Starting after the own rank keeps all owners from sending to the same member at once.
-        ranks = [*channel.ranks[channel.rank :], *channel.ranks[: channel.rank]]
-        remaining_tiles = iter(range(tile_count))
-        received_numbers, reduced_numbers = itertools.count(1), itertools.count(1)
-
-        async def receive_complete_tile() -> int:
-            while True:
-                message, gradient = await channel.receive_message(Topic.GRADIENT)
-                gradients[message.tile_index][message.sender_rank] = gradient
-                if len(gradients[message.tile_index]) == len(computing_ranks):
-                    self.timeline.record_item("tile_received", next(received_numbers), tile_count)
-                    return message.tile_index
-
-        async def run_worker(receiving: asyncio.Lock) -> None:
-            for _ in remaining_tiles:
-                async with receiving:
-                    index = await receive_complete_tile()
-                terms = [gradient for _, gradient in sorted(gradients.pop(index).items())]
-                reduction = state.trainer.reduce_tile(channel.version - 1, index, terms, plan.progress)
-                update = await state.activity.track_operation(reduction)
-                self.timeline.record_item("reduction", next(reduced_numbers), tile_count)
-                channel.send_message(ranks, Topic.UPDATE, index, body=update)
-
-        await self._parent.is_staged.wait()  # The parent's updates hold the optimizer state.
-        lock = asyncio.Lock()
-        await run_all(run_worker(lock) for _ in range(min(tile_count, _CONCURRENT_REDUCTION_COUNT)))
-
-    async def _stage_tiles(self) -> None:
-        channel, has_steps = self.channel, any(self.plan.step_counts.values())
-        tile_count = len(self.plan.owners)
-        for tile_number in range(1, tile_count + 1):
-            index = tile_number - 1
-            update: Buffer = b""
-            if has_steps:
-                message, update = await channel.receive_message(Topic.UPDATE)
-                index = message.tile_index
-            self._state.trainer.stage_update(channel.version, index, update)
-            self.updates[index] = update
-            self.events.has_update.set()
-            self.timeline.record_item("update_staged", tile_number, tile_count)
-            if len(self.updates) % _TILES_PER_YIELD == 0:  # Updates that have arrived are received at once.
-                await asyncio.sleep(0)
+    async def _stage_tiles(self, exchange: TileExchange) -> None:
+        await exchange.stage_tiles(self.events.has_update)
         await self._parent.is_staged.wait()
         self.events.is_staged.set()
 
-    async def _encode_scores(self, digest: bytes) -> bytes:
+    async def _build_scores(self, digest: bytes) -> MemberScores:
         groups, channel = [], self.channel
         if self.computation:
             scores, steps = await self.computation.get_scores(), self.computation.steps
@@ -332,7 +280,7 @@ class RoundAttempt:
             groups = group_steps(
                 self._state.settings.job_id, channel.version - 1, channel.rank, steps, scores
             )
-        return msgspec.msgpack.encode(MemberScores(digest, groups))
+        return MemberScores(digest, groups)
 
 
 def _check_digests(digest: bytes, other_digests: list[bytes]) -> None:

@@ -17,6 +17,7 @@ from splittune.common.concurrency import run_until_first
 from splittune.common.errors import SplittuneError
 from splittune.protocol.control import Command, RecordRollback, apply_command
 from splittune.replication.context import MemberContext
+from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.formats.blob_file import compute_checksum, compute_checksums
 from splittune.replication.formats.peer_messages import Topic
 from splittune.replication.formats.placement import HOLDER_COUNT, build_placement
@@ -30,7 +31,6 @@ from splittune.replication.formats.pool_record import (
 )
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.start_files import derive_start_id
-from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.storage.committed_log import EMPTY_LEDGER_UPDATE
 
 

@@ -9,10 +9,10 @@ from collections.abc import AsyncIterator
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import cancel_tasks
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError, StepScore, Trainer
+from splittune.replication.exchange.timeline import RoundTimeline
 from splittune.replication.interface import PendingStep
 from splittune.replication.rounds.commit import RoundAbortedError
 from splittune.replication.rounds.plan import estimate_length_ratio
-from splittune.replication.rounds.timeline import RoundTimeline
 
 
 class Computation:

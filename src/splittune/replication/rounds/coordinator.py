@@ -8,10 +8,10 @@ import msgspec
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.durability import COPY_COUNT
+from splittune.replication.exchange.channel import RoundChannel
+from splittune.replication.exchange.owners import assign_owners
 from splittune.replication.formats.peer_messages import Proposal, RoundPlan, Topic
-from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
-from splittune.replication.rounds.owners import assign_owners
 from splittune.replication.rounds.plan import StepSelection, estimate_length_ratio
 from splittune.replication.rounds.stragglers import Demotion, select_majority
 

@@ -16,19 +16,19 @@ from splittune.protocol.control import REVOCATION_BATCH_SIZE, Command, SetRevoke
 from splittune.protocol.messages import RefusalCause, Rejection, RejectionCause
 from splittune.protocol.step_records import StepRecords
 from splittune.replication.context import MemberContext
+from splittune.replication.exchange.channel import RoundChannel
+from splittune.replication.exchange.timeline import RoundTracer
 from splittune.replication.formats.peer_messages import Topic
 from splittune.replication.formats.pool_record import PoolRecord
 from splittune.replication.interface import RoundReport
 from splittune.replication.recovery.catch_up import RETRY_INTERVAL_SECONDS, StateTransfer
 from splittune.replication.rounds.attempt import RoundAttempt
-from splittune.replication.rounds.channel import RoundChannel
 from splittune.replication.rounds.commit import RoundAbortedError, RoundCommit
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.non_finite_steps import NonFiniteSteps, rehash_tiles
 from splittune.replication.rounds.plan import AdmissionResult
 from splittune.replication.rounds.stragglers import EXTENDED_HOLD_ROUND_COUNT, Demotion, DemotionPolicy
-from splittune.replication.rounds.timeline import RoundTracer
 
 _MAX_OMISSION_COUNT = 2  # After this many consecutive plans without this member, its clients try another.
 _MAX_PROPOSED_COMMAND_COUNT = 128  # Every member applies a round's commands on its event loop.

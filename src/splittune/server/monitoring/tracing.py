@@ -20,7 +20,7 @@ import msgspec
 import psutil
 
 from splittune.common.errors import InvalidInputError
-from splittune.replication.rounds.timeline import Reading, RoundTimeline
+from splittune.replication.exchange.timeline import Reading, RoundTimeline
 
 MAX_FILE_BYTES = 256 << 20
 _MAX_QUEUED_ROW_COUNT = 1024

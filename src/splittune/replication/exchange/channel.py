@@ -4,9 +4,9 @@ from collections.abc import Collection, Iterable
 
 from splittune.common.buffers import Buffer
 from splittune.replication.cluster.peers import Peers
+from splittune.replication.exchange.timeline import RoundTimeline, RoundTracer
 from splittune.replication.formats.peer_messages import RoundMessage, Topic
 from splittune.replication.formats.pool_record import PoolRecord
-from splittune.replication.rounds.timeline import RoundTimeline, RoundTracer
 
 
 class RoundChannel:

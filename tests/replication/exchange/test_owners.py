@@ -1,8 +1,8 @@
 from collections import Counter
 
 from splittune.protocol.arithmetic import Arithmetic
+from splittune.replication.exchange.owners import assign_owners, select_tile_arithmetics
 from splittune.replication.formats.placement import assign_default_owners
-from splittune.replication.rounds.owners import assign_owners, select_tile_arithmetics
 
 TILE_SIZES = (4,) * 24
 
