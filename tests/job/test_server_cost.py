@@ -15,14 +15,15 @@ from splittune.engine.kernels.codegen.matrices import Arena
 from splittune.engine.kernels.products import precision
 from splittune.engine.kernels.products.layouts import get_row_capacity
 from splittune.engine.kernels.program import packed_weights, task_graph
-from splittune.engine.kernels.program.tracing import Trace
+from splittune.engine.kernels.program.adapter_tracing import build_trace
 from splittune.engine.optimizer import compute_update
 from splittune.engine.round_resources import RoundResources
-from splittune.engine.tiles import build_tiles
+from splittune.engine.tiles import build_job_tiles
 from splittune.engine.weight_store import MAX_DEFERRED_VERSION_COUNT
 from splittune.job import server_cost
 from splittune.job.architecture import Architecture
-from splittune.job.settings import JobSettings
+from splittune.job.settings import ADAPTER_JOB_FORMAT_VERSION, JobSettings
+from splittune.job.training_settings import TrainingSettings
 from tests.support.engines import ARCHITECTURES
 
 
@@ -39,15 +40,21 @@ MODELS = {
 }
 
 
-@pytest.fixture(params=MODELS)
+@pytest.fixture(params=[*((name, 0) for name in MODELS), ("pythia-1.4b", 16), ("qwen2.5-1.5b", 128)], ids=str)
 def settings(request):
+    name, rank = request.param
+    adapters = {
+        "format_version": ADAPTER_JOB_FORMAT_VERSION,
+        "training": TrainingSettings(adapter_rank=rank or 1),
+    }
     return JobSettings(
+        **adapters if rank else {},
         job_id="job",
         base_digest="",
         cut_layer=2,
         end_of_text_id=0,
         max_activation=1.0,
-        architecture=MODELS[request.param],
+        architecture=MODELS[name],
     )
 
 
@@ -65,7 +72,10 @@ def packed_weights_and_size(request, settings, monkeypatch):
     monkeypatch.setattr(precision, "HAS_AVX2", True)
     monkeypatch.setattr(precision, "HAS_NATIVE_BFLOAT16", request.param)
     types = EngineSettings.from_job(settings, 1).product_types
-    return packed_weights.PackedWeights(settings.architecture, settings.cut_layer, types), sum(sizes_bytes)
+    rank = settings.training.get_adapter_rank()
+    return packed_weights.PackedWeights(settings.architecture, settings.cut_layer, types, rank), sum(
+        sizes_bytes
+    )
 
 
 def test_packed_weights_fit_their_estimate(settings, packed_weights_and_size):
@@ -74,7 +84,7 @@ def test_packed_weights_fit_their_estimate(settings, packed_weights_and_size):
 
 
 def test_updates_of_a_small_round_fit_their_estimate(settings):
-    tiles = build_tiles(settings.architecture, settings.cut_layer)
+    tiles = build_job_tiles(settings)
     progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
     size_bytes = sum(
         tile_count * sum(map(len, compute_update(kind, shape, [], b"", progress, settings.training)))
@@ -85,7 +95,7 @@ def test_updates_of_a_small_round_fit_their_estimate(settings):
 
 def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size):
     weights, packed_bytes = packed_weights_and_size
-    trace, engine_settings = Trace(weights), EngineSettings.from_job(settings, 8)
+    trace, engine_settings = build_trace(weights), EngineSettings.from_job(settings, 8)
     max_token_count = engine_settings.max_activation_bytes // trace.saved_bytes_per_row
     step_tokens = settings.device.max_step_tokens
 
@@ -98,7 +108,7 @@ def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size
     row_count = max(sum(map(get_row_capacity, token_counts)) for token_counts in partitions)
     private_bytes = RoundResources(engine_settings.max_activation_bytes, None).private_bytes
     scratch_bytes = task_graph.get_scratch_size(trace.code, max(map(max, partitions)), step_tokens + 1)
-    shapes = Counter(tile.shape for tile in build_tiles(settings.architecture, settings.cut_layer))
+    shapes = Counter(tile.shape for tile in build_job_tiles(settings))
     weight_count = sum(count * math.prod(shape) for shape, count in shapes.items())
     gradient_bytes = sum(
         count * len(allocate_gradient(shape, engine_settings.gradient_encoding, weight_count))

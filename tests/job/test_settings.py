@@ -45,7 +45,7 @@ def test_byte_order_mark_and_crlf_give_the_same_settings(job):
         ("token_budget = 5000", "token_budget = 0", "training.token_budget=0"),
         ("token_budget = 5000", "token_buget = 5000", "unknown field `token_buget`"),
         ("[pool]", "[pools]", "unknown field `pools`"),
-        ("format_version = 3", "format_version = 4", "format_version=4 must be from 1 to 3"),
+        ("format_version = 3", "format_version = 5", "format_version=5 must be from 1 to 4"),
         ("cut_layer = 2", "cut_layer = 12", "cut_layer=12 must be at least 1 and less than layer_count=4"),
         ("cut_layer = 2", "cut_layer = 1", "do not describe the device bundle"),
         ("cut_layer = 2", "", "missing required field `cut_layer`"),

@@ -5,7 +5,7 @@ import numpy as np
 
 from splittune.engine.codecs import build_state_update
 from splittune.engine.tile_state import split_exported_tile
-from splittune.engine.tiles import build_tiles
+from splittune.engine.tiles import build_job_tiles
 from splittune.job.settings import JobDirectory
 from splittune.replication.recovery.state_export import StateHeader, read_state
 
@@ -28,7 +28,7 @@ def load_tiles(backup_directory: Path) -> tuple[np.ndarray, np.ndarray, list[byt
     """Return the flattened weights, their average, and each tile's optimizer state, from any format."""
     state, settings = load_state(backup_directory), JobDirectory(backup_directory / "job").load_settings()
     weights, averages, optimizer_states = [], [], []
-    for index, tile in enumerate(build_tiles(settings.architecture, settings.cut_layer)):
+    for index, tile in enumerate(build_job_tiles(settings)):
         matrices, last_update = split_exported_tile(state.parts[index], tile)
         weights.append(matrices[0].ravel())
         averages.append(matrices[-1].ravel())

@@ -151,7 +151,7 @@ def compute_round(engine: Engine, payloads: Sequence[StepPayload]) -> tuple[list
     emitted: list[tuple[int, Buffer]] = []
     scores = engine.compute_steps(payloads, lambda *arguments: emitted.append(arguments))
     assert sorted(tile_index for tile_index, _ in emitted) == list(range(len(engine.tiles)))
-    gradients = TiledTensors(engine.settings.architecture.get_back_shapes(engine.settings.cut_layer))
+    gradients = TiledTensors({name: weight.shape for name, weight in engine.weights.items()})
     for tile_index, gradient in emitted:
         tile = engine.tiles[tile_index]
         gradients.get_tile(tile)[:] = decode_values(gradient, tile.shape)

@@ -14,7 +14,7 @@ from typing import Any
 
 import splittune
 from splittune.common.secrets import create_secrets
-from splittune.job.settings import JobDirectory, apply_overrides
+from splittune.job.settings import ADAPTER_JOB_FORMAT_VERSION, JobDirectory, apply_overrides
 from splittune.model.preparation.settings_files import write_settings
 
 _CACHE_DIRECTORY = Path(__file__).parents[2] / ".cache" / "tiny-jobs"
@@ -29,6 +29,8 @@ def copy_tiny_job(path: Path, **overrides: Mapping[str, Any] | str) -> JobDirect
     shutil.copytree(_build_cached_job(), path, dirs_exist_ok=True, ignore=shutil.ignore_patterns("secrets"))
     job = JobDirectory(path)
     create_secrets(job.secrets_directory)
+    if "adapter_rank" in overrides.get("training", {}):
+        overrides["format_version"] = ADAPTER_JOB_FORMAT_VERSION
     write_settings(job, apply_overrides(job.load_settings(), overrides))
     return job
 

@@ -23,7 +23,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
     parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
-    parser.add_argument("--device-id", help="export this device's front instead of the base front")
+    content = parser.add_mutually_exclusive_group()
+    content.add_argument("--device-id", help="export this device's front instead of the base front")
+    content.add_argument(
+        "--adapter-for",
+        metavar="MODEL",
+        help="write only an adapter that PEFT loads onto MODEL, the model that the job was prepared from",
+    )
     selection = parser.add_mutually_exclusive_group()
     selection.add_argument(
         "--pinned", action="store_true", help="export the pinned checkpoint, not the latest"
@@ -44,7 +50,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.device.replay.front import replay_front
     from splittune.job.checksums import require_checksums, verify_job_files
     from splittune.job.settings import JobDirectory
-    from splittune.model.preparation.export import write_model
+    from splittune.model.preparation.adapter_export import check_adapter_base, write_adapter
+    from splittune.model.preparation.export import convert_trained_weights, write_model
     from splittune.model.preparation.export_source import ExportSource
     from splittune.protocol.access import write_access_rules
 
@@ -52,6 +59,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     check_directory_is_empty("output_directory", arguments.output_directory)
     require_checksums(job)
     verify_job_files(job)
+    if arguments.adapter_for is not None:
+        check_adapter_base(job, arguments.adapter_for)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
     output_directory = arguments.output_directory.resolve()
     existing_directory = next(filter(Path.exists, (output_directory, *output_directory.parents)))
@@ -72,7 +81,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.pinned or arguments.checkpoint:  # A successor inherits the current budget.
         checkpoint = msgspec.structs.replace(checkpoint, budget_changes=current.budget_changes)
     source = ExportSource.from_version(checkpoint, kind)
-    write_model(job, back_weights, output_directory, front.weights, source)
+    if arguments.adapter_for is None:
+        write_model(job, back_weights, output_directory, front.weights, source)
+    else:
+        trained = convert_trained_weights(job, back_weights)
+        write_adapter(job, trained, output_directory, arguments.adapter_for, source)
     try:
         write_access_rules(job.secrets_directory, access_rules)
     except OSError as error:  # The job directory may be read-only.

@@ -18,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.engine.tiles import build_tiles
+    from splittune.engine.tiles import build_job_tiles
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.log_report import build_log_report
     from splittune.replication.adapters.disk import DirectoryDisk
@@ -26,7 +26,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     settings = JobDirectory(arguments.job_directory).load_settings()
     if not arguments.data_directory.is_dir():
         raise InvalidInputError(f"data_directory={arguments.data_directory} is not a directory")
-    tile_count = len(build_tiles(settings.architecture, settings.cut_layer))
+    tile_count = len(build_job_tiles(settings))
     with contextlib.closing(DirectoryDisk(arguments.data_directory)) as disk:
         report = asyncio.run(build_log_report(disk, arguments.member_id, settings.job_id, tile_count))
     arguments.output_file.write_bytes(msgspec.json.encode(report))

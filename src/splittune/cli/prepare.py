@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import parse_count
 from splittune.common.errors import InvalidInputError
+from splittune.job.adapters import MIN_ADAPTER_BACK_SIZE, RECOMMENDED_ADAPTER_RANK
 
 if TYPE_CHECKING:
     from splittune.job.settings import JobDirectory
@@ -29,6 +30,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--cut-layer",
         type=parse_count,
         help="number of blocks on each device (default: 2, or the previous job's)",
+    )
+    parser.add_argument(
+        "--adapter-rank",
+        type=int,
+        metavar="N",
+        help="freeze the back's matrices and train adapters of this rank, such as "
+        f"{RECOMMENDED_ADAPTER_RANK}; 0 trains every weight (default: 0, or the previous job's)",
     )
     parser.add_argument("--vocabulary-size", type=parse_count, help="trim the vocabulary to this many tokens")
     parser.add_argument(
@@ -144,16 +152,18 @@ def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:
             raise InvalidInputError(f"{arguments.settings}: {name} must be in [training], [device] or [pool]")
     for section, name, value in arguments.assignments or ():
         overrides.setdefault(section, {})[name] = value
-    if arguments.token_budget is not None:
-        overrides.setdefault("training", {})["token_budget"] = arguments.token_budget
+    for name in ("token_budget", "adapter_rank"):
+        if (value := getattr(arguments, name)) is not None:
+            overrides.setdefault("training", {})[name] = value
     return overrides
 
 
 def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     import msgspec
 
+    from splittune.job.architecture import count_parameters
     from splittune.job.server_cost import estimate_server_cost
-    from splittune.model.preparation.device_cost import count_parameters, estimate_device_cost
+    from splittune.model.preparation.device_cost import estimate_device_cost
 
     settings = job.load_settings()
     token_budget = settings.training.token_budget or None
@@ -162,6 +172,18 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
     cost = estimate_device_cost(architecture, settings.cut_layer, settings.device)
     server_cost = estimate_server_cost(settings)
     back_parameter_count = count_parameters(architecture.get_back_shapes(settings.cut_layer))
+    rank, trained_count = (
+        settings.training.get_adapter_rank(),
+        count_parameters(settings.get_trained_shapes()),
+    )
+    trained_text = "every weight of the back"
+    if rank:
+        trained_text = f"adapters of rank {rank} and the vectors, {trained_count / 1e6:,.1f}M parameters"
+    elif back_parameter_count >= MIN_ADAPTER_BACK_SIZE:
+        trained_text += (
+            f"; at this size, --adapter-rank {RECOMMENDED_ADAPTER_RANK} gives faster acks in less memory "
+            "(docs/sizing.md)"
+        )
     bundle_bytes = sum(path.stat().st_size for path in job.bundle_directory.iterdir())
     if as_json:
         summary = {
@@ -170,6 +192,8 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
             "vocabulary_size": architecture.vocabulary_size,
             "token_budget": token_budget,
             "back_parameter_count": back_parameter_count,
+            "adapter_rank": rank,
+            "trained_back_parameter_count": trained_count,
             "bundle_bytes": bundle_bytes,
             "bundle_format_version": settings.bundle_format_version,
             "device": msgspec.to_builtins(cost),
@@ -183,6 +207,7 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         f"  Vocabulary      {architecture.vocabulary_size:,} tokens\n"
         f"  Back            {architecture.layer_count - settings.cut_layer} of {architecture.layer_count} "
         f"blocks and the head, {back_parameter_count / 1e6:,.1f}M parameters\n"
+        f"  Servers train   {trained_text}\n"
         f"  Front           {settings.cut_layer} of {architecture.layer_count} blocks, "
         f"{cost.trainable_parameter_count / 1e6:,.1f}M parameters, {bundle_bytes / 1e6:,.0f} MB to download\n"
         f"  Device memory   about {cost.memory_bytes / 1e6:,.0f} MB\n"

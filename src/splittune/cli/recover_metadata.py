@@ -30,7 +30,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
 
-    from splittune.engine.tiles import build_tiles
+    from splittune.engine.tiles import build_job_tiles
     from splittune.engine.trainer import load_engine
     from splittune.job.settings import JobDirectory
     from splittune.operations.recovery.commit_record import recover_record, select_last_round
@@ -50,7 +50,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InvalidInputError(f"{path} is not a report of `splittune inspect-log`: {error}") from error
         job.check_job_id(reports[-1].job_id)
-    tile_sizes = [tile.size for tile in build_tiles(settings.architecture, settings.cut_layer)]
+    tile_sizes = [tile.size for tile in build_job_tiles(settings)]
     lost_ids, allows_loss = arguments.lost_member, arguments.allow_possible_loss
     with contextlib.closing(load_engine(job, thread_count=1)) as engine:
         base_digest = engine.compute_digest()

@@ -6,6 +6,7 @@ other than thread_count. `WeightStore` says which calls may overlap, and `Engine
 
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 
 import numpy as np
 
@@ -20,11 +21,13 @@ from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update
 from splittune.engine.outliers import compute_outlier_loss
+from splittune.engine.parameterization import FrozenMatrices, add_initial_factors
 from splittune.engine.schedule import compute_average_weight, compute_decay_fraction
 from splittune.engine.scheduler import RoundControl, RoundScheduler
 from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
+from splittune.job.adapters import UP_SUFFIX
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import Schedule
 from splittune.model.weight_arrays import WeightArrays, WeightSource
@@ -41,10 +44,15 @@ class Engine:
 
     def __init__(self, settings: EngineSettings, weights: WeightSource) -> None:
         self.settings = settings
-        self.tiles = build_tiles(settings.architecture, settings.cut_layer)
+        split, adapter_rank = (
+            (settings.architecture, settings.cut_layer),
+            settings.training.get_adapter_rank(),
+        )
+        self.tiles = build_tiles(*split, adapter_rank)
         self._is_large_back = sum(tile.size for tile in self.tiles) >= LARGE_BACK_WEIGHT_COUNT
         self.workers = WorkerPool(settings.thread_count)
-        packed_weights = PackedWeights(settings.architecture, settings.cut_layer, settings.product_types)
+        packed_weights = PackedWeights(*split, settings.product_types, adapter_rank)
+        self.frozen_matrices = FrozenMatrices(packed_weights)
         # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
         calibration = self.workers.submit(
             build_calibration_steps,
@@ -53,15 +61,16 @@ class Engine:
             weights,
             settings.start_token_id,
         )
-        self.store = WeightStore(self.tiles, packed_weights, weights, self.workers)
+        initial_weights = add_initial_factors(packed_weights.shapes, weights)
+        self.store = WeightStore(self.tiles, packed_weights, initial_weights, self.workers)
         if settings.training.schedule is not Schedule.LINEAR:
             self.store.touch_average_pages()
         self._scheduler = RoundScheduler(settings, packed_weights, self.store, self.tiles)
-        self._calibrate_kernels(packed_weights.calibration, calibration.result())
+        self._calibrate_kernels(packed_weights.calibration, weights, calibration)
 
     @property
     def weights(self) -> WeightArrays:
-        """The live float32 weights by canonical name. Callers must not write to them."""
+        """The live trained weights by name (`job.adapters`). Callers must not write to them."""
         return self.store.weights
 
     @property
@@ -129,6 +138,7 @@ class Engine:
             settings.training,
             settings.product_types.muon,
             tile.key_rows,
+            tile.key_columns,
             is_large_back=self._is_large_back,
         )
         average_weight = compute_average_weight(progress, settings.training)
@@ -147,11 +157,18 @@ class Engine:
     def compute_digest(self) -> bytes:
         return self.store.compute_digest()
 
-    def _calibrate_kernels(self, calibration: Calibration, payloads: Sequence[StepPayload]) -> None:
+    def _calibrate_kernels(
+        self, calibration: Calibration, weights: WeightSource, steps: Future[list[StepPayload]]
+    ) -> None:
         """Set calibration and the gradient limits. This compiles the kernels, so that no round waits."""
-        with calibration.sample_inputs(payloads[0].token_count, self.weights):
+        column_norms, payloads = self.frozen_matrices.pack_matrices(weights, self.workers), steps.result()
+        # The columns of all other matrices are their inputs.
+        up_factors = {name: factor.T for name, factor in self.weights.items() if name.endswith(UP_SUFFIX)}
+        with calibration.sample_inputs(payloads[0].token_count, self.weights | column_norms | up_factors):
             self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
         self.store.discard_staged(self.store.version)  # Forces a repacking.
+        self.frozen_matrices.pack_matrices(weights, self.workers)
+        self.frozen_matrices.compile_product()
         tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)

@@ -7,7 +7,7 @@ from typing import Self
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.products.precision import Precision, ProductTypes, select_product_types
 from splittune.job.architecture import Architecture
-from splittune.job.server_cost import MAX_ACTIVATION_BYTES
+from splittune.job.server_cost import MAX_ACTIVATION_BYTES, get_max_activation_bytes
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
@@ -38,6 +38,7 @@ class EngineSettings:
             training=job.resolve_training(),
             precision=job.pool.precision,
             thread_count=thread_count,
+            max_activation_bytes=get_max_activation_bytes(job),
         )
 
     @cached_property

@@ -55,6 +55,7 @@ def compute_update(
     settings: TrainingSettings,
     element_type: ElementType = ElementType.FLOAT32,
     key_rows: range = range(0),
+    key_columns: range = range(0),
     *,
     is_large_back: bool = False,
 ) -> tuple[Buffer, Buffer]:
@@ -90,8 +91,8 @@ def compute_update(
         second_moment_decay=second_moment_decay,
         factor=factor,
         key_factor=float(settings.key_learning_rate_fraction),
-        key_start=key_rows.start,
-        key_stop=key_rows.stop,
+        key_rows=(key_rows.start, len(key_rows)),
+        key_columns=(key_columns.start, len(key_columns)),
         min_direction_scale=_MIN_DIRECTION_SCALE if is_compressible(shape) else 1.0,
         dominant_factor=_MAX_DOMINANT_RATE_FACTOR / max(rate_factor, _MAX_DOMINANT_RATE_FACTOR),
         block_row_count=block_row_count,

@@ -5,6 +5,7 @@ import numpy as np
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.job.architecture import Architecture
+from splittune.job.training_settings import TrainingSettings
 
 _ARCHITECTURE = Architecture(
     vocabulary_size=256,
@@ -25,6 +26,9 @@ def compile_kernels() -> None:
         name: 0.1 * rng.standard_normal(shape, np.float32)
         for name, shape in _ARCHITECTURE.get_weight_shapes().items()
     }
-    engine = Engine(EngineSettings(architecture=_ARCHITECTURE, cut_layer=1, epsilon=1e-3), weights)
+    training = TrainingSettings(adapter_rank=1)  # Adapters use all entry points.
+    engine = Engine(
+        EngineSettings(architecture=_ARCHITECTURE, cut_layer=1, epsilon=1e-3, training=training), weights
+    )
     engine.store.stage_update(1, 0, b"")
     engine.close()

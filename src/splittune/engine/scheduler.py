@@ -31,9 +31,9 @@ from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
 from splittune.engine.kernels.program import task_graph
+from splittune.engine.kernels.program.adapter_tracing import build_trace
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
-from splittune.engine.kernels.program.tracing import Trace
 from splittune.engine.kernels.program.truncation import Truncation, create_truncation, get_kept_count
 from splittune.engine.optimizer import TileKind
 from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
@@ -72,7 +72,7 @@ class RoundScheduler:
         self._settings = settings
         self._store = store
         self._tiles = tiles
-        self._trace = Trace(weights)
+        self._trace = build_trace(weights)
         ranks = {name: rank for rank, name in enumerate([VECTORS_NAME, *self._trace.first_stage_indexes])}
         indexes = sorted(range(len(tiles)), key=lambda index: ranks[tiles[index].matrix_name])
         rows = [(index, *self._describe_tile(tiles[index])) for index in indexes]

@@ -3,6 +3,7 @@
 import itertools
 import math
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -10,7 +11,9 @@ import numpy.typing as npt
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.optimizer import TileKind
+from splittune.job.adapters import UP_SUFFIX, get_trained_shapes
 from splittune.job.architecture import Architecture, WeightShapes
+from splittune.job.settings import JobSettings
 from splittune.model.weight_arrays import WeightSource
 
 TILE_SIDE = DEPTH_BLOCK_SIZE  # An update repacks exactly its tile.
@@ -24,6 +27,7 @@ class Tile:
     rows: slice
     columns: slice
     key_rows: range = range(0)  # The tile's own rows that produce attention keys.
+    key_columns: range = range(0)  # The same for an adapter's up factor, whose columns are outputs.
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -34,33 +38,45 @@ class Tile:
         return math.prod(self.shape)
 
 
-def build_tiles(architecture: Architecture, cut_layer: int) -> list[Tile]:
-    """Return the back's tiles, in the order in which a backward pass finishes them."""
-    shapes = architecture.get_back_shapes(cut_layer)
+def build_tiles(architecture: Architecture, cut_layer: int, adapter_rank: int = 0) -> list[Tile]:
+    """Return the trained weights' tiles, in the order in which a backward pass finishes them."""
+    shapes = get_trained_shapes(architecture, cut_layer, adapter_rank)
     key_start = architecture.head_count * architecture.head_size
     key_stop = key_start + architecture.key_value_head_count * architecture.head_size
 
+    def locate_keys(outputs: slice) -> range:
+        start, stop = (min(max(index, outputs.start), outputs.stop) for index in (key_start, key_stop))
+        return range(start - outputs.start, stop - outputs.start)
+
     def build_matrix_tile(name: str, rows: slice, columns: slice) -> Tile:
-        if not name.endswith("attention_input.weight"):
-            return Tile(TileKind.HEAD if name == "head.weight" else TileKind.MATRIX, name, rows, columns)
-        start, stop = (min(max(row, rows.start), rows.stop) - rows.start for row in (key_start, key_stop))
-        return Tile(TileKind.MATRIX, name, rows, columns, range(start, stop))
+        return Tile(
+            TileKind.HEAD if name.startswith("head.") else TileKind.MATRIX,
+            name,
+            rows,
+            columns,
+            key_rows=locate_keys(rows) if name.endswith("attention_input.weight") else range(0),
+            key_columns=locate_keys(columns) if name.endswith(f"attention_input{UP_SUFFIX}") else range(0),
+        )
 
     tiles = [
         build_matrix_tile(name, rows, columns)
         for name, shape in reversed(shapes.items())
         if len(shape) == 2
-        for rows in _split_range(shape[0], TILE_SIDE)
-        for columns in _split_range(shape[1], TILE_SIDE)
+        for rows in split_range(shape[0])
+        for columns in split_range(shape[1])
     ]
     vector_size = sum(shape[0] for shape in shapes.values() if len(shape) == 1)
     return tiles + [
         Tile(TileKind.VECTOR, VECTORS_NAME, slice(0, 1), columns)
-        for columns in _split_range(vector_size, TILE_SIDE**2)
+        for columns in split_range(vector_size, TILE_SIDE**2)
     ]
 
 
-def _split_range(size: int, max_part_size: int) -> list[slice]:
+def build_job_tiles(settings: JobSettings) -> list[Tile]:
+    return build_tiles(settings.architecture, settings.cut_layer, settings.training.get_adapter_rank())
+
+
+def split_range(size: int, max_part_size: int = TILE_SIDE) -> list[slice]:
     return [slice(start, min(size, start + max_part_size)) for start in range(0, size, max_part_size)]
 
 
@@ -96,8 +112,13 @@ class TiledTensors:
 
     def load_tensor(self, source: WeightSource, name: str) -> None:
         """Copy one tensor from source."""
-        tensor, expected_shape = source.get(name), self.by_name[name].shape
-        shape = None if tensor is None else tuple(np.shape(tensor))
-        if shape != expected_shape:
-            raise InvalidInputError(f"weight {name} has {shape=}, expected {expected_shape}")
-        self.by_name[name][:] = np.asarray(tensor)
+        self.by_name[name][:] = load_tensor(source, name, self.by_name[name].shape)
+
+
+def load_tensor(source: WeightSource, name: str, expected_shape: tuple[int, ...]) -> npt.NDArray[Any]:
+    """Look the tensor up once. Raises InvalidInputError if it is absent or has another shape."""
+    tensor = source.get(name)
+    shape = None if tensor is None else tuple(np.shape(tensor))
+    if shape != expected_shape:
+        raise InvalidInputError(f"weight {name} has {shape=}, expected {expected_shape}")
+    return np.asarray(tensor)

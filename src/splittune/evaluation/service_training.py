@@ -49,7 +49,7 @@ class ServiceTraining:
             NotePacker(self._runtime.tokenizer, settings.device, texts) for texts in device_texts
         ]
         self._base_front = Front(self._manifest, self._runtime.base_weights_file)
-        self._base_front_weights = load_front_arrays(job)
+        self._untrained_weights = load_front_arrays(job) | FrontLoader(job).map_frozen_matrices()
         self._cached_fronts: dict[int, Front] = {}
         self._engine = Engine(EngineSettings.from_job(settings, thread_count), open_base_arrays(job))
         self._rehearsal = Rehearsal(
@@ -68,8 +68,8 @@ class ServiceTraining:
 
     @property
     def weights(self) -> WeightArrays:
-        """The unsplit model that `export` would return, with the base front."""
-        return {**self._base_front_weights, **self._engine.copy_weights(is_averaged=True)}
+        """The unsplit model that `export` would return, with the base front. Adapters are not merged."""
+        return {**self._untrained_weights, **self._engine.copy_weights(is_averaged=True)}
 
     def get_device_weights(self, device_index: int) -> WeightArrays:
         """Return the unsplit model with one device's own front."""

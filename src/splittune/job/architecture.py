@@ -15,6 +15,7 @@
 | `head`                           | [vocabulary_size, hidden_size]; no bias, never tied              |
 """
 
+import math
 from enum import StrEnum
 
 import msgspec
@@ -122,6 +123,10 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def _get_norm_shapes(self, name: str) -> WeightShapes:
         return _get_layer_shapes(name, (self.hidden_size,), self.norm_kind == NormKind.LAYER)
+
+
+def count_parameters(shapes: WeightShapes) -> int:
+    return sum(map(math.prod, shapes.values()))
 
 
 def _get_layer_shapes(name: str, weight_shape: tuple[int, ...], has_bias: bool) -> WeightShapes:

@@ -63,7 +63,7 @@ def verify_job_files(job: JobDirectory) -> None:
         if not path.exists() and path.name != bundle.LEGACY_GRAPH_FILE_NAME:
             raise DamagedFileError(f"{path} is missing; {REMEDY}")
     for name, path in _list_files(job).items():
-        _verify_checksum(path, checksums.get(name))
+        verify_checksum(path, checksums.get(name))
         if name not in checksums and path.suffix == ".safetensors":
             try:
                 safe_open(path, framework="numpy")  # Compares the file's size with its header.
@@ -71,16 +71,21 @@ def verify_job_files(job: JobDirectory) -> None:
                 raise DamagedFileError(f"{path} is damaged: {error}; {REMEDY}") from error
 
 
+def read_back_checksum(job: JobDirectory) -> str | None:
+    """Return the SHA-256 that `prepare` recorded for the back's base weights."""
+    return _read_checksums(job.path / _FILE_NAME).get(job.back_weights_path.name)
+
+
 def verify_access_rules(job: JobDirectory) -> None:
     """Like verify_job_files, for the rules that a pool starts with. Only their owner can read them."""
     path = job.path / ACCESS_RULES_FILE_NAME
     if not path.exists():
         raise DamagedFileError(f"{path} is missing; {REMEDY}")
-    _verify_checksum(path, _read_checksums(job.path / _FILE_NAME).get(path.name))
+    verify_checksum(path, _read_checksums(job.path / _FILE_NAME).get(path.name))
     read_access_rules(job.path)
 
 
-def _verify_checksum(path: Path, expected_sha256: str | None) -> None:
+def verify_checksum(path: Path, expected_sha256: str | None) -> None:
     if (sha256 := hash_file(path)) != (expected_sha256 or sha256):
         raise DamagedFileError(f"{path} is damaged: it lacks sha256={expected_sha256}; {REMEDY}")
 

@@ -9,6 +9,8 @@ from collections import Counter
 
 import msgspec
 
+from splittune.job.adapters import get_trained_shapes
+from splittune.job.architecture import count_parameters
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding
@@ -16,6 +18,8 @@ from splittune.protocol.checkpoint_catalog import MAX_GENERATION_COUNT
 
 # The activations of one round. A server takes no more tokens than fit: about 3,900 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5632 << 20
+# An adapter job's rounds are short, because they exchange little: about 700 tokens with that model.
+_MAX_ADAPTER_ACTIVATION_BYTES = 1024 << 20
 # From this size, memory limits a round's tokens and the links set its period, so gradients and momenta get
 # fewer bits (journal/0361, 0362).
 LARGE_BACK_WEIGHT_COUNT = 800_000_000
@@ -51,7 +55,9 @@ _UPDATE_BYTES = _VALUE_BYTES | {TensorEncoding.COMPRESSED: 0.3}  # Without the o
 _COMPRESSED_UPDATE_BYTES = 0.25, 0.5  # The values of an update and of its momentum; twice that if narrow.
 _ADAM_BYTES, _FLOAT32_ADAM_BYTES = 6, 12  # An update and two moments.
 _FACTOR_BYTES = 36.1  # For each row and column of a tile: scales, low-rank factors and headers.
+_NARROW_ROW_BYTES = 36  # The same for a narrow tile, which has only scales and headers.
 _TILE_SIDE, _MIN_COMPRESSED_SIDE = 512, 128  # As in `engine.tiles` and `engine.codecs`, which import Numba.
+_PANEL_WIDTH = 64  # To which a packed factor's rank is padded.
 # Besides the open rounds' updates: the last one, one that a backup holds, and one that a slow disk writes.
 _MAX_RETAINED_UPDATE_COUNT = 3
 _DEFERRED_ROUND_COUNT = 3  # While a version is held. They have no momentum.
@@ -100,12 +106,21 @@ def get_max_open_round_count(weight_count: int) -> int:
     return 2 if weight_count >= LARGE_BACK_WEIGHT_COUNT else MAX_OPEN_ROUND_COUNT
 
 
+def get_max_activation_bytes(settings: JobSettings) -> int:
+    return _MAX_ADAPTER_ACTIVATION_BYTES if settings.training.get_adapter_rank() else MAX_ACTIVATION_BYTES
+
+
 def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THREAD_COUNT) -> ServerCost:
-    shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
-    weight_count = sum(map(math.prod, shapes))
+    shapes, trained_shapes = (
+        settings.architecture.get_back_shapes(settings.cut_layer).values(),
+        settings.get_trained_shapes(),
+    )
+    weight_count, max_activation_bytes = count_parameters(trained_shapes), get_max_activation_bytes(settings)
     token_bytes = _ACTIVATION_BYTES_PER_FEATURE * sum(sum(shape) for shape in shapes if len(shape) == 2)
     training, is_float32 = settings.resolve_training(), settings.pool.precision == "float32"
     gradient_bytes = _GRADIENT_BYTES[TensorEncoding.FLOAT32 if is_float32 else training.gradient_encoding]
+    if 0 < training.get_adapter_rank() < _MIN_COMPRESSED_SIDE:
+        gradient_bytes = max(gradient_bytes, _VALUE_BYTES[TensorEncoding.INT8])
     update_bytes, open_round_count = estimate_update_bytes(settings), get_max_open_round_count(weight_count)
     fixed_bytes = (
         _PROCESS_BYTES
@@ -114,19 +129,19 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + estimate_packed_bytes(settings)
         + open_round_count * update_bytes
     )
-    head_weight_count = settings.architecture.vocabulary_size * settings.architecture.hidden_size
+    head_weight_count = math.prod(trained_shapes.get("head.weight", [0]))
     memory_bytes = (
         fixed_bytes
         + _BASE_BYTES * (weight_count - head_weight_count)
         + _FLOAT32_BASE_BYTES * head_weight_count
-        + _ACTIVATION_PADDING * min(MAX_ACTIVATION_BYTES, _ROUND_TOKEN_COUNT * token_bytes)
+        + _ACTIVATION_PADDING * min(max_activation_bytes, _ROUND_TOKEN_COUNT * token_bytes)
         + thread_count * estimate_scratch_bytes(settings, _MICROBATCH_ROW_COUNT)
     )
     max_row_count = _MICROBATCH_ROW_COUNT + settings.device.max_step_tokens
     max_memory_bytes = (
         fixed_bytes
         + _FLOAT32_BASE_BYTES * weight_count
-        + (_ACTIVATION_PADDING + _UPLOAD_FRACTION) * MAX_ACTIVATION_BYTES
+        + (_ACTIVATION_PADDING + _UPLOAD_FRACTION) * max_activation_bytes
         + thread_count * estimate_scratch_bytes(settings, max_row_count)
         + _MAX_RETAINED_UPDATE_COUNT * update_bytes
         + _DEFERRED_ROUND_COUNT * weight_count * _UPDATE_BYTES[training.update_encoding]
@@ -150,23 +165,25 @@ def estimate_update_bytes(settings: JobSettings) -> int:
     encodings = training.update_encoding, training.state_encoding
 
     def estimate_tile_bytes(row_count: int, column_count: int) -> float:
+        is_narrow = min(row_count, column_count) < _MIN_COMPRESSED_SIDE
         if row_count == 1 or training.matrix_optimizer is MatrixOptimizer.ADAMW:
             weight_bytes: float = (
                 _ADAM_BYTES if TensorEncoding.FLOAT32 not in encodings else _FLOAT32_ADAM_BYTES
             )
         else:
-            is_narrow = min(row_count, column_count) < _MIN_COMPRESSED_SIDE
             weight_bytes = sum(
                 _VALUE_BYTES.get(encoding, compressed_bytes * (1 + is_narrow))
                 for encoding, compressed_bytes in zip(encodings, _COMPRESSED_UPDATE_BYTES, strict=True)
             )
-        factor_bytes = _FACTOR_BYTES * (row_count + column_count) if row_count > 1 else 0
+        factor_bytes = (
+            _NARROW_ROW_BYTES * row_count if is_narrow else _FACTOR_BYTES * (row_count + column_count)
+        )
         return weight_bytes * row_count * column_count + factor_bytes
 
     def count_sides(size: int) -> Counter[int]:
         return Counter(min(_TILE_SIDE, size - start) for start in range(0, size, _TILE_SIDE))
 
-    shapes = settings.architecture.get_back_shapes(settings.cut_layer).values()
+    shapes = settings.get_trained_shapes().values()
     return round(
         sum(
             row_tile_count * column_tile_count * estimate_tile_bytes(row_count, column_count)
@@ -179,8 +196,13 @@ def estimate_update_bytes(settings: JobSettings) -> int:
 
 def estimate_packed_bytes(settings: JobSettings) -> int:
     """Return an upper bound on `PackedWeights`, on a CPU with AVX2."""
-    shapes = settings.architecture.get_back_shapes(settings.cut_layer)
-    return round(_PACKED_BYTES[settings.pool.precision] * sum(map(math.prod, shapes.values())))
+    split, rank = (settings.architecture, settings.cut_layer), settings.training.get_adapter_rank()
+    weight_count = count_parameters(settings.architecture.get_back_shapes(settings.cut_layer))
+    if rank:
+        weight_count += count_parameters(
+            get_trained_shapes(*split, _PANEL_WIDTH * math.ceil(rank / _PANEL_WIDTH))
+        )
+    return round(_PACKED_BYTES[settings.pool.precision] * weight_count)
 
 
 def estimate_scratch_bytes(settings: JobSettings, row_count: int) -> int:

@@ -10,13 +10,16 @@ from typing import Any, TypeVar
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.job.architecture import Architecture
+from splittune.job.adapters import get_trained_shapes
+from splittune.job.architecture import Architecture, WeightShapes
 from splittune.job.bundle import BundleManifest, TensorSpecification, load_manifest
 from splittune.job.device_settings import DeviceSettings
 from splittune.job.pool_settings import PoolSettings, migrate_pool_section, reject_removed_settings
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 
 JOB_FORMAT_VERSION = 3
+# Format 3 with training.adapter_rank. A pool compares the formats, so an edit cannot add or remove adapters.
+ADAPTER_JOB_FORMAT_VERSION = 4
 # The default encodings of formats 1 and 2, which had no compressed one.
 _FORMAT_2_ENCODINGS = {
     "gradient_encoding": TensorEncoding.INT8,
@@ -59,6 +62,15 @@ class JobSettings(TunableSettings, frozen=True, kw_only=True):
         validate_split(self.architecture, self.cut_layer, self.device)
         if not 0 < self.max_activation < math.inf:
             raise InvalidInputError(f"max_activation={self.max_activation} must be positive and finite")
+        if (self.format_version == ADAPTER_JOB_FORMAT_VERSION) != bool(self.training.get_adapter_rank()):
+            raise InvalidInputError(
+                f"only format_version={ADAPTER_JOB_FORMAT_VERSION} has training.adapter_rank, and needs it; "
+                "restore it, or prepare a new job with --adapter-rank"
+            )
+
+    def get_trained_shapes(self) -> WeightShapes:
+        """Return the shapes of the tensors in the pool's state and in its checkpoints."""
+        return get_trained_shapes(self.architecture, self.cut_layer, self.training.get_adapter_rank())
 
     def resolve_training(self) -> TrainingSettings:
         """Return the training settings in effect: the default encodings of formats 1 and 2 mean compressed.
@@ -174,9 +186,11 @@ class JobDirectory:
             )
         table = read_toml(self.settings_path)
         try:
-            if (format_version := table.get("format_version")) not in range(1, JOB_FORMAT_VERSION + 1):
+            if (format_version := table.get("format_version")) not in range(
+                1, ADAPTER_JOB_FORMAT_VERSION + 1
+            ):
                 raise InvalidInputError(
-                    f"format_version={format_version!r} must be from 1 to {JOB_FORMAT_VERSION}"
+                    f"format_version={format_version!r} must be from 1 to {ADAPTER_JOB_FORMAT_VERSION}"
                 )
             if format_version in (1, 2) and isinstance(training := table.setdefault("training", {}), dict):
                 defaults = _FORMAT_1_TRAINING_DEFAULTS if format_version == 1 else {}

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from splittune.common.errors import InvalidInputError
+from splittune.job.adapters import MAX_ADAPTER_RANK
 
 UNLIMITED_TOKEN_BUDGET = 2**53 - 1  # The replicated budget of a job that has none.
 _SCHEDULE_NAMES = (
@@ -42,6 +43,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     token_budget: int | UnsetType = UNSET
     # With a budget, a round admits about token_budget / min_round_count tokens at most.
     min_round_count: int = 256
+
+    # The rank of the adapters (see `job.adapters`), which `prepare` fixes. Default: every weight is trained.
+    adapter_rank: int | UnsetType = UNSET
 
     schedule: Schedule = Schedule.OPEN_ENDED
     # A token's weight in the average grows with this power of its position in the job.
@@ -93,6 +97,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             raise InvalidInputError(
                 f"training.token_budget={self.token_budget} must be between 1 and {UNLIMITED_TOKEN_BUDGET}"
             )
+        if self.adapter_rank is not UNSET and not 1 <= self.adapter_rank <= MAX_ADAPTER_RANK:
+            raise InvalidInputError(
+                f"training.adapter_rank={self.adapter_rank} must be between 1 and {MAX_ADAPTER_RANK}"
+            )
         for name in (
             "average_window_tokens",
             "horizon_tokens",
@@ -139,6 +147,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def get_token_budget(self) -> int:
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget
+
+    def get_adapter_rank(self) -> int:
+        """Return 0 if every weight is trained."""
+        return 0 if self.adapter_rank is UNSET else self.adapter_rank
 
     def get_rehearsal_ratio(self) -> float:
         """The linear schedule keeps no average, and generated tokens would advance its decay."""

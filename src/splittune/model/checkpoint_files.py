@@ -1,4 +1,4 @@
-"""A checkpoint file: the back of one version, as safetensors.
+"""A checkpoint file: the trained weights of one version (see `job.adapters`), as safetensors.
 
 The file has one or both `WeightKind`s. The first has the canonical names, and the metadata's `weights` says
 which it is. If the live weights follow the average, their names start with `live.`. Each kind's tensors are
@@ -52,6 +52,9 @@ class _TensorGroup(_Tensors):
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._names)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._names
 
     def __getitem__(self, name: str) -> npt.NDArray[np.float32]:
         return self._tensors[self._names[name]]

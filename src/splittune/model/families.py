@@ -70,22 +70,27 @@ def convert_to_canonical(config: ModelConfig, state: Weights) -> dict[str, Tenso
 
 def convert_from_canonical(config: ModelConfig, weights: Weights) -> dict[str, Tensor]:
     """Return the Transformers state dict of canonical weights, for a config with an untied head."""
+    state: dict[str, Tensor] = {}
+    for name in read_architecture(config).get_weight_shapes():
+        state |= convert_tensor_from_canonical(config, name, weights[name])
+    return state
+
+
+def convert_tensor_from_canonical(config: ModelConfig, name: str, tensor: Tensor) -> dict[str, Tensor]:
+    """Return the Transformers tensors that hold the rows of one canonical tensor."""
     family, architecture = _get_family(config), read_architecture(config)
     query_size = architecture.head_count * architecture.head_size
     key_size = architecture.key_value_head_count * architecture.head_size
-    state: dict[str, Tensor] = {}
-    for name in architecture.get_weight_shapes():
-        tensor, source_names = weights[name], _get_source_names(family, name)
-        if name == "position_embedding.weight":
-            parts = [functional.pad(tensor, (0, 0, _OPT_POSITION_OFFSET, 0))]
-        elif ".attention_input." not in name:
-            parts = list(tensor.chunk(len(source_names)))
-        elif family.has_interleaved_heads:
-            parts = [_transpose_row_groups(tensor, 3, architecture.head_count)]
-        else:
-            parts = list(torch.split(tensor, [query_size, key_size, key_size]))
-        state.update(zip(source_names, parts, strict=True))
-    return state
+    source_names = _get_source_names(family, name)
+    if name == "position_embedding.weight":
+        parts = [functional.pad(tensor, (0, 0, _OPT_POSITION_OFFSET, 0))]
+    elif ".attention_input." not in name:
+        parts = list(tensor.chunk(len(source_names)))
+    elif family.has_interleaved_heads:
+        parts = [_transpose_row_groups(tensor, 3, architecture.head_count)]
+    else:
+        parts = list(torch.split(tensor, [query_size, key_size, key_size]))
+    return dict(zip(source_names, parts, strict=True))
 
 
 def list_transformers_4_options(config: ModelConfig) -> dict[str, Any]:

@@ -9,6 +9,7 @@ import numpy as np
 import numpy.typing as npt
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
+from splittune.job.adapters import get_factor_names
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.bundle import decode_embedding
 from splittune.model.weight_arrays import WeightSource
@@ -48,7 +49,7 @@ _ACTIVATIONS: dict[ActivationKind, Callable[[Array], Array]] = {
 
 
 class NumpyOperations:
-    """Operations on notes of note_lengths tokens, in the dtype of their inputs."""
+    """Operations on notes of note_lengths tokens, in the dtype of their inputs. weights may have adapters."""
 
     def __init__(
         self, architecture: Architecture, weights: WeightSource, note_lengths: Sequence[int]
@@ -68,7 +69,14 @@ class NumpyOperations:
         return embeddings
 
     def apply_linear(self, name: str, inputs: Array) -> Array:
-        return self._add_bias(name, inputs @ self._get_weight(f"{name}.weight").T)
+        outputs = self.multiply_inputs(f"{name}.weight", inputs)
+        down_name, up_name = get_factor_names(name)
+        if down_name in self._weights:
+            outputs += inputs @ self._get_weight(down_name).T @ self._get_weight(up_name)
+        return self._add_bias(name, outputs)
+
+    def multiply_inputs(self, matrix_name: str, inputs: Array) -> Array:
+        return inputs @ self._get_weight(matrix_name).T
 
     def apply_norm(self, name: str, inputs: Array) -> Array:
         if self.architecture.norm_kind == NormKind.LAYER:

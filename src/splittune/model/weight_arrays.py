@@ -11,6 +11,7 @@ import safetensors.numpy
 
 from splittune.common.durability import hash_file
 from splittune.job.bundle import EMBEDDING_FILE_NAME, WEIGHTS_FILE_NAME, decode_embedding, verify_base_digest
+from splittune.job.checksums import read_back_checksum, verify_checksum
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.model.tensor_files import TensorReader, map_tensors
 
@@ -19,11 +20,16 @@ WeightSource = Mapping[str, npt.ArrayLike]  # Arrays, or PyTorch tensors that re
 
 
 class FrontLoader:
-    """Loads the base front that job had when this object was created, also in another process."""
+    """Loads the base front that job had when this object was created, also in another process.
+
+    It also maps the matrices that an adapter job keeps frozen, since no checkpoint has them either.
+    """
 
     def __init__(self, job: JobDirectory) -> None:
         self.settings: JobSettings = job.load_settings()
         self._bundle_directory = job.bundle_directory
+        has_adapters = self.settings.training.get_adapter_rank() > 0
+        self._frozen_file = (job.back_weights_path, read_back_checksum(job)) if has_adapters else None
         # base_digest does not cover this small file.
         has_positions = self.settings.architecture.has_learned_positions
         self._position_weights = dict(TensorReader(job.position_weights_path)) if has_positions else {}
@@ -51,9 +57,16 @@ class FrontLoader:
         weights["embedding.weight"] = np.load(self._bundle_directory / EMBEDDING_FILE_NAME, mmap_mode="r")
         return weights | self._position_weights
 
+    def map_frozen_matrices(self) -> WeightArrays:
+        """Like map_arrays, for the weights of the back that the job does not train."""
+        weights = map_tensors(self._frozen_file[0])[0] if self._frozen_file else {}
+        return {name: weight for name, weight in weights.items() if weight.ndim == 2}
+
     def verify_files(self) -> None:
         """Raises DamagedFileError."""
         self._verify_hashes(lambda name: hash_file(self._bundle_directory / name))
+        if self._frozen_file:
+            verify_checksum(*self._frozen_file)
 
     def _verify_hashes(self, get_sha256: Callable[[str], str]) -> None:
         verify_base_digest(self._bundle_directory, self.settings.base_digest, get_sha256)

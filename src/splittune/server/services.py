@@ -163,7 +163,9 @@ async def open_services(
             reader=reader,
             checkpoints=checkpoints,
             replicator=CheckpointReplicator(member, checkpoints, pool.get_request_timeout_seconds()),
-            predictor=Predictor(settings, member, reader, checkpoints, executor),
+            predictor=Predictor(
+                settings, member, reader, checkpoints, executor, trainer.engine.frozen_matrices
+            ),
             heldout_curve=heldout_curve,
             status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),
             tile_count=len(trainer.tile_sizes),

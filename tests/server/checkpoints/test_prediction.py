@@ -48,7 +48,7 @@ def test_long_prediction_releases_the_version_that_a_commit_waits_for(path, monk
 
     with ThreadPoolExecutor(1) as executor:
         reader = SimpleNamespace(hold_applied=hold_applied)
-        predictor = Predictor(SETTINGS, create_member(None), reader, store, executor)
+        predictor = Predictor(SETTINGS, create_member(None), reader, store, executor, None)
         result = asyncio.run(predictor.predict_token(1, b"", None))
 
     assert (result.token_id, result.version) == (1, 9)
@@ -64,7 +64,7 @@ def test_prediction_on_an_intact_pin_does_not_wait_for_the_store(path, monkeypat
     )
 
     with ThreadPoolExecutor(1) as executor:
-        predictor = Predictor(SETTINGS, member, None, store, executor)
+        predictor = Predictor(SETTINGS, member, None, store, executor, None)
         result = asyncio.run(predictor.predict_token(1, b"", None))
 
     assert (result.token_id, result.version, result.is_pinned) == (1, 9, True)

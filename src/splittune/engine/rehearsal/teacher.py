@@ -15,7 +15,7 @@ from splittune.job.settings import JobDirectory
 from splittune.model.generation import generate_steps
 from splittune.model.numpy_operations import limit_blas_threads
 from splittune.model.tensor_files import map_tensors
-from splittune.model.weight_arrays import FrontLoader, WeightSource, load_front_arrays
+from splittune.model.weight_arrays import FrontLoader, WeightSource
 from splittune.protocol.messages import StepPayload
 
 # A pass costs less than generating its text again, and devices repeat their notes as often.
@@ -99,7 +99,10 @@ class Teacher:
 def load_step_generator(job: JobDirectory, back: WeightSource) -> Callable[[int], list[StepPayload]]:
     """Return the function from a seed to its batch. Limits this process to one BLAS thread."""
     limit_blas_threads(1)
-    return partial(generate_steps, job.load_settings(), {**load_front_arrays(job), **back})
+    front = FrontLoader(job)
+    return partial(
+        generate_steps, front.settings, {**front.load_arrays(), **front.map_frozen_matrices(), **back}
+    )
 
 
 def _map_step_generator(
@@ -108,7 +111,8 @@ def _map_step_generator(
     """Like load_step_generator, for a process of its own: a damaged file ends it without a batch."""
     maximize_oom_score()
     limit_blas_threads(1)
-    weights = {**front.map_arrays(), **(map_tensors(back_path)[0] if back_path else back)}
+    back = map_tensors(back_path)[0] if back_path else back
+    weights = {**front.map_arrays(), **front.map_frozen_matrices(), **back}
 
     def generate_batch(seed: int) -> list[StepPayload]:
         payloads = generate_steps(front.settings, weights, seed)

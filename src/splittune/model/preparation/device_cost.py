@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from splittune.common.errors import InvalidInputError
-from splittune.job.architecture import Architecture, WeightShapes
+from splittune.job.architecture import Architecture, count_parameters
 from splittune.job.device_settings import DeviceSettings
 from splittune.protocol.activations import DEFAULT_ENCODING, get_row_sizes
 
@@ -20,10 +20,6 @@ class DeviceCost(msgspec.Struct, frozen=True, kw_only=True):
     step_flop_count: int  # Both passes and the update of a step of mean length.
     mean_upload_bytes: int
     max_upload_bytes: int
-
-
-def count_parameters(shapes: WeightShapes) -> int:
-    return sum(math.prod(shape) for shape in shapes.values())
 
 
 def estimate_device_cost(architecture: Architecture, cut_layer: int, device: DeviceSettings) -> DeviceCost:

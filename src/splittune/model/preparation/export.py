@@ -23,6 +23,7 @@ from splittune.model.families import (
     list_transformers_4_options,
 )
 from splittune.model.job_weights import load_front_weights
+from splittune.model.preparation.adapter_export import merge_adapters
 from splittune.model.preparation.base_model import read_base_model, write_base_model
 from splittune.model.preparation.export_source import ExportSource, write_export_source
 from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
@@ -49,12 +50,13 @@ def write_model(
 ) -> None:
     """Write the unsplit model, its tokenizer and a model card, replacing files of the same names.
 
-    front_weights holds the blocks of one device's front; None selects the base front.
+    back_weights holds the trained weights, whose adapters are merged. front_weights holds the blocks of one
+    device's front; None selects the base front.
     """
     settings = job.load_settings()
     architecture = settings.architecture
     weights = load_front_weights(job)
-    weights |= _convert_arrays("back_weights", back_weights, architecture.get_back_shapes(settings.cut_layer))
+    weights |= merge_adapters(job, convert_trained_weights(job, back_weights))
     if front_weights is not None:
         front_shapes = architecture.get_block_shapes(range(settings.cut_layer))
         weights |= _convert_arrays("front_weights", front_weights, front_shapes)
@@ -67,6 +69,11 @@ def write_model(
         _write_description(job, model.config, staging_directory)
         if source is not None:
             write_export_source(staging_directory, source)
+
+
+def convert_trained_weights(job: JobDirectory, back_weights: NamedArrays) -> dict[str, Tensor]:
+    """Raises InvalidInputError unless back_weights has exactly the tensors that job trains."""
+    return _convert_arrays("back_weights", back_weights, job.load_settings().get_trained_shapes())
 
 
 def check_export(job: JobDirectory) -> None:

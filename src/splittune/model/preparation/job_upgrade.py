@@ -38,7 +38,7 @@ def restore_export_files(job: JobDirectory, model: str) -> Path | None:
     config, generation_options = source_model.load_config(model), source_model.load_generation_options(model)
     source = _load_job_tokenizer(job, model)
     source_model.adapt_config(config, generation_options, source)
-    if names := _compare_architecture(job, config) or _compare_weights(job, model, source.original_ids):
+    if names := compare_architecture(job, config) or compare_weights(job, model, source.original_ids):
         raise InvalidInputError(
             f"{job.path} differs from model={model!r} in {', '.join(names[:3])}; pass the model that the job "
             f"was prepared from, or if this is that model, the job is damaged: {REMEDY}"
@@ -65,7 +65,7 @@ def restore_export_files(job: JobDirectory, model: str) -> Path | None:
 def verify_export_files(job: JobDirectory) -> None:
     """Compare the export files with the job's settings and its bundle's tokenizer, which cover only part."""
     directory, bundle_path = job.huggingface_directory, job.bundle_directory / TOKENIZER_FILE_NAME
-    names = _compare_architecture(job, source_model.load_config(str(directory)))
+    names = compare_architecture(job, source_model.load_config(str(directory)))
     _reject_differences(directory / transformers.CONFIG_NAME, names, job.settings_path)
 
     source = source_model.load_tokenizer(str(directory), vocabulary_size=None, texts=())
@@ -98,7 +98,7 @@ def _load_job_tokenizer(job: JobDirectory, model: str) -> source_model.SourceTok
     return source
 
 
-def _compare_architecture(job: JobDirectory, config: ModelConfig) -> list[str]:
+def compare_architecture(job: JobDirectory, config: ModelConfig) -> list[str]:
     """Return the names of the values that differ."""
     if hasattr(config, "is_causal"):  # Release 0.1.0 accepted false, and trained causally.
         config.is_causal = True
@@ -111,7 +111,7 @@ def _compare_architecture(job: JobDirectory, config: ModelConfig) -> list[str]:
     return names
 
 
-def _compare_weights(job: JobDirectory, model: str, original_ids: list[int] | None) -> list[str]:
+def compare_weights(job: JobDirectory, model: str, original_ids: list[int] | None) -> list[str]:
     """Return the names of the tensors that differ. `base_digest` covers the front's blocks."""
     settings = job.load_settings()
     front_names = settings.architecture.get_block_shapes(range(settings.cut_layer))

@@ -16,16 +16,22 @@ from splittune.common.secrets import SecretsDirectory, create_secrets, ignore_tr
 from splittune.common.staging import check_directory_is_empty, stage_directory
 from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.job import bundle
-from splittune.job.architecture import Architecture
 from splittune.job.checksums import write_checksums
-from splittune.job.pool_settings import PoolSettings
+from splittune.job.default_settings import build_sections
 from splittune.job.setting_limits import check_setting_limits
-from splittune.job.settings import JobDirectory, JobSettings, TunableSettings, apply_overrides, validate_split
+from splittune.job.settings import (
+    ADAPTER_JOB_FORMAT_VERSION,
+    JOB_FORMAT_VERSION,
+    JobDirectory,
+    JobSettings,
+    apply_overrides,
+    validate_split,
+)
 from splittune.model.families import read_architecture
 from splittune.model.job_weights import save_base_weights, select_embedding_dtype
 from splittune.model.preparation import source_model
 from splittune.model.preparation.calibration import calibrate_max_activation
-from splittune.model.preparation.device_cost import check_device_memory, count_parameters
+from splittune.model.preparation.device_cost import check_device_memory
 from splittune.model.preparation.export import check_export
 from splittune.model.preparation.export_source import read_export_source
 from splittune.model.preparation.front_graph import export_front_graph
@@ -33,11 +39,6 @@ from splittune.model.preparation.settings_files import write_settings
 from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
 
 DEFAULT_CUT_LAYER = 2
-_REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
-_ROUND_TIME_POWER = 0.8
-# A large model's rounds are so long that snapshots cost little, and a restart must read all rounds since one.
-_LARGE_SIZE_RATIO = 10
-_LARGE_SNAPSHOT_INTERVAL_VERSIONS = 10
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -73,7 +74,7 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
     generation_options = source_model.load_generation_options(options.model)
     source_model.adapt_config(config, generation_options, source)
     architecture = read_architecture(config)
-    sections = apply_overrides(_get_default_sections(previous, architecture, cut_layer), options.overrides)
+    sections = build_sections(previous, architecture, cut_layer, options.overrides)
     sections.training.check_new_job()
     check_setting_limits(sections)
     validate_split(architecture, cut_layer, sections.device)
@@ -109,6 +110,9 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
         save_base_weights(staged, architecture, cut_layer, weights, embedding_dtype)
         export_front_graph(architecture, cut_layer, weights, staged.bundle_directory / bundle.GRAPH_FILE_NAME)
         settings = JobSettings(
+            format_version=ADAPTER_JOB_FORMAT_VERSION
+            if sections.training.get_adapter_rank()
+            else JOB_FORMAT_VERSION,
             job_id=uuid.uuid4().hex,
             base_digest=bundle.compute_base_digest(lambda name: hash_file(staged.bundle_directory / name)),
             cut_layer=cut_layer,
@@ -152,21 +156,3 @@ def _select_access_rules(options: PrepareOptions) -> AccessRules:
     earlier_ids = read_access_rules(options.previous_job.path).predecessor_ids
     # The previous pool may revoke more devices before it stops.
     return msgspec.structs.replace(rules, is_confirmed=False, earlier_job_ids=earlier_ids)
-
-
-def _get_default_sections(
-    previous: JobSettings | None, architecture: Architecture, cut_layer: int
-) -> TunableSettings:
-    if previous is not None:
-        training = previous.resolve_training().build_successor()
-        return TunableSettings(training=training, device=previous.device, pool=previous.pool)
-    # A round's fixed costs (exchange, optimizer and log) are proportional to the size of the back, but the
-    # memory of the activations limits a large model's round to fewer tokens (journal/0292).
-    size_ratio = count_parameters(architecture.get_back_shapes(cut_layer)) / _REFERENCE_BACK_SIZE
-    round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio) ** _ROUND_TIME_POWER, 1)
-    # An exchange that fills the links for seconds also delays heartbeats (journal/0244).
-    peer_timeout_seconds = max(PoolSettings().peer_timeout_seconds, round(round_seconds / 5, 1))
-    pool = PoolSettings(target_round_seconds=round_seconds, peer_timeout_seconds=peer_timeout_seconds)
-    if size_ratio > _LARGE_SIZE_RATIO:
-        pool = msgspec.structs.replace(pool, snapshot_interval_versions=_LARGE_SNAPSHOT_INTERVAL_VERSIONS)
-    return TunableSettings(pool=pool)

@@ -10,11 +10,12 @@ import numpy as np
 
 from splittune.common.checked_file import DamagedFileError
 from splittune.common.concurrency import run_until_first
+from splittune.engine.parameterization import FrozenMatrices
 from splittune.engine.weight_store import MAX_DEFERRED_VERSION_COUNT
 from splittune.job.settings import JobSettings
 from splittune.model.checkpoint_files import CheckpointFile, open_checkpoint
 from splittune.model.definition import run_back
-from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
+from splittune.model.numpy_operations import limit_blas_threads
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause, WeightKind
 from splittune.replication.interface import PoolUnavailableError
@@ -40,6 +41,7 @@ class Predictor:
         reader: PoolReader,
         checkpoints: CheckpointStore,
         executor: Executor,
+        frozen_matrices: FrozenMatrices,
     ) -> None:
         limit_blas_threads(1)
         self._settings = settings
@@ -47,6 +49,7 @@ class Predictor:
         self._reader = reader
         self._checkpoints = checkpoints
         self._executor = executor
+        self._frozen_matrices = frozen_matrices
         self._lock = asyncio.Lock()
         self._waiting_devices: set[int] = set()
         self._core_seconds = TokenBucket(_CORE_FRACTION, _BURST_CORE_SECONDS)
@@ -117,7 +120,7 @@ class Predictor:
     def _compute_token(self, weights: WeightSource, activations: bytes) -> int:
         architecture = self._settings.architecture
         rows = np.frombuffer(activations, "<f2").reshape(-1, architecture.hidden_size)
-        operations = NumpyOperations(architecture, weights, [len(rows)])
+        operations = self._frozen_matrices.build_operations(weights, [len(rows)])
         logits = run_back(operations, rows.astype(np.float32), self._settings.cut_layer)[-1]
         if not np.isfinite(logits).all():
             raise build_rejection(RejectionCause.INVALID_PAYLOAD, "activations produce non-finite logits")

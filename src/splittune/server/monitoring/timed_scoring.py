@@ -14,5 +14,8 @@ def load_timed_scorer(
     front: FrontLoader, checkpoint_path: Path, _: WeightSource
 ) -> Callable[[NoteScorer], tuple[Score, float]]:
     """Return the function from a scorer to its score and the CPU seconds of the whole process."""
-    weights = {**front.load_arrays(), **map_checkpoint(checkpoint_path).get_weights(WeightKind.AVERAGE)}
+    if frozen_matrices := front.map_frozen_matrices():
+        front.verify_files()
+    back = map_checkpoint(checkpoint_path).get_weights(WeightKind.AVERAGE)
+    weights = {**front.load_arrays(), **frozen_matrices, **back}
     return lambda scorer: (scorer.compute_score(weights), time.process_time())

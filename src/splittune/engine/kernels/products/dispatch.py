@@ -16,6 +16,7 @@ from splittune.engine.kernels.codegen.elements import (
     has_integer_codes,
 )
 from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     add_rows,
     combine_rows,
@@ -88,6 +89,17 @@ def pack_weights(
         else:
             float_products.pack_panels(strip, panel, element_type, True)
     memory.fence_stores()
+
+
+@compile_kernel
+def pack_copies(
+    weights: Matrix, transposed: Matrix, plain: Matrix, calibration: Matrix, workspace: int
+) -> None:
+    """Call `pack_weights` for each copy that is present."""
+    for target, is_transposed in ((transposed, True), (plain, False)):
+        constants = calibration if target.element_type == ElementType.INT16 else ABSENT_MATRIX
+        if target.address:
+            pack_weights(weights, is_transposed, constants, target.address, target.element_type, workspace)
 
 
 @compile_kernel

@@ -55,7 +55,7 @@ class Opcode(IntEnum):
     # These work on the whole microbatch.
     # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
     MULTIPLY = auto()
-    PACK_INPUTS = auto()  # source, packed
+    PACK_INPUTS = auto()  # source, packed, [bias gradient]
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
 
 

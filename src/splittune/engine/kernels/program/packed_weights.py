@@ -20,16 +20,17 @@ from splittune.engine.kernels.products.precision import ProductTypes
 from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.instructions import ABSENT, Operand
 from splittune.engine.kernels.program.interpreter import Region
-from splittune.job.architecture import Architecture
+from splittune.job.adapters import UP_SUFFIX, get_factor_names, get_trained_shapes
+from splittune.job.architecture import Architecture, WeightShapes
 from splittune.model.numpy_operations import compute_rotation
 
 
 class BlockLocation(NamedTuple):
     """The copies of a tile. A packed copy has no row_stride."""
 
-    forward: Matrix = ABSENT_MATRIX
-    backward: Matrix = ABSENT_MATRIX
-    calibration: Matrix = ABSENT_MATRIX  # Of the forward copy.
+    transposed: Matrix = ABSENT_MATRIX
+    plain: Matrix = ABSENT_MATRIX
+    calibration: Matrix = ABSENT_MATRIX  # Of the forward pass's copy.
     unpacked: Matrix = ABSENT_MATRIX  # The only copy of a vector tile.
 
     def list_fields(self) -> list[int]:
@@ -37,13 +38,30 @@ class BlockLocation(NamedTuple):
 
 
 class PackedWeights:
-    """Holds each matrix packed twice: transposed for the forward pass, and as it is for the backward pass."""
+    """Holds each matrix packed twice: transposed for the forward pass, and as it is for the backward pass.
 
-    def __init__(self, architecture: Architecture, cut_layer: int, types: ProductTypes) -> None:
+    An adapter's up factor is stored transposed, so its two copies change roles.
+    """
+
+    def __init__(
+        self, architecture: Architecture, cut_layer: int, types: ProductTypes, adapter_rank: int = 0
+    ) -> None:
         self.architecture = architecture
         self.cut_layer = cut_layer
         self.types = types
-        self.shapes = architecture.get_back_shapes(cut_layer)
+        self.adapter_rank = adapter_rank
+        self.shapes = get_trained_shapes(architecture, cut_layer, adapter_rank)
+        self.frozen_shapes: WeightShapes = {}
+        product_shapes: WeightShapes = {}  # Of each matrix in its order of use: (outputs, inputs).
+        self._input_names: dict[str, str] = {}  # A down factor has its frozen matrix's calibration.
+        for name, shape in architecture.get_back_shapes(cut_layer).items():
+            if name not in self.shapes:
+                down_name, up_name = get_factor_names(name)
+                self.frozen_shapes[name], self._input_names[down_name] = shape, name
+                product_shapes |= {down_name: self.shapes[down_name], name: shape}
+                product_shapes[up_name] = self.shapes[up_name][::-1]
+            elif len(shape) == 2:
+                product_shapes[name] = shape
 
         vector_sizes = {name: shape[0] for name, shape in self.shapes.items() if len(shape) == 1}
         *starts, self.vector_size = itertools.accumulate(vector_sizes.values(), initial=0)
@@ -53,22 +71,24 @@ class PackedWeights:
 
         self.forward_matrices: dict[str, Operand] = {}
         self.backward_matrices: dict[str, Operand] = {}
-        self._allocate_matrices([name for name, shape in self.shapes.items() if len(shape) == 2])
-        calibrated_names = self.forward_matrices if types.forward == ElementType.INT16 else ()
-        self.calibration = Calibration({name: self.shapes[name][1] for name in calibrated_names})
+        self._allocate_matrices(product_shapes)
+        calibrated_names = product_shapes if types.forward == ElementType.INT16 else ()
+        self.calibration = Calibration(
+            {name: product_shapes[name][1] for name in calibrated_names if name not in self._input_names}
+        )
 
         self.max_note_length = min(architecture.max_position_count, np.iinfo(np.uint16).max)
         self._rotation = compute_rotation(architecture, np.arange(self.max_note_length))
 
-    def _allocate_matrices(self, names: list[str]) -> None:
+    def _allocate_matrices(self, shapes: WeightShapes) -> None:
         """Locate the matrices in their order of use, so that prefetching continues from one into the next."""
         size_bytes = 0
         for matrices, element_type, step in (
             (self.forward_matrices, self.types.forward, 1),
             (self.backward_matrices, self.types.backward, -1),
         ):
-            for name in names[::step]:
-                width, depth = self.shapes[name][::step]
+            for name in list(shapes)[::step]:
+                width, depth = shapes[name][::step]
                 matrices[name] = Operand(width, element_type, Region.ABSOLUTE, size_bytes)
                 size_bytes += get_weights_size(depth, width, element_type)
         self._arena = Arena()
@@ -86,10 +106,13 @@ class PackedWeights:
                 address, 0, rows.stop - rows.start, columns.stop - columns.start, matrix.element_type
             )
 
+        transposed, plain, inputs = self.forward_matrices[name], self.backward_matrices[name], columns
+        if name.endswith(UP_SUFFIX):
+            transposed, plain, inputs = plain, transposed, rows
         return BlockLocation(
-            forward=locate_copy(self.forward_matrices[name], columns, rows),
-            backward=locate_copy(self.backward_matrices[name], rows, columns),
-            calibration=self.calibration.view_constants(name, columns),
+            transposed=locate_copy(transposed, columns, rows),
+            plain=locate_copy(plain, rows, columns),
+            calibration=self.calibration.view_constants(self._input_names.get(name, name), inputs),
         )
 
     def locate_vectors(self, columns: slice) -> BlockLocation:

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
 from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
 from splittune.engine.kernels.program.instructions import (
@@ -36,7 +35,7 @@ class GradientOperands:
     stage_index: int
 
 
-class _Value:
+class Value:
     """An activation of the plus pass and of the minus pass, and the former's gradients.
 
     The residual stream holds minus - plus instead of the minus pass, so that a product can add to it.
@@ -47,8 +46,8 @@ class _Value:
         self.product: Instruction | None = None  # The one that computes it.
 
 
-def _create_value(width: int) -> _Value:
-    return _Value(Operand(width), Operand(width))
+def create_value(width: int) -> Value:
+    return Value(Operand(width), Operand(width))
 
 
 class Trace:
@@ -76,7 +75,7 @@ class Trace:
         self._backward_steps: list[Callable[[], None]] = []
         self._reusable_results: dict[tuple[object, ...], Operand] = {}  # See `_emit_once`.
 
-        hidden = _create_value(self.architecture.hidden_size)
+        hidden = create_value(self.architecture.hidden_size)
         self._emit_instruction(Opcode.LOAD, *hidden.passes)
         logits = run_back(self, hidden, weights.cut_layer)
         self._emit_instruction(Opcode.MINUS_LOSS, logits.minus)
@@ -106,7 +105,7 @@ class Trace:
             norm_epsilon=float(self.architecture.norm_epsilon),
         )
 
-    def apply_linear(self, name: str, inputs: _Value) -> _Value:
+    def apply_linear(self, name: str, inputs: Value) -> Value:
         weights, weight_name = self._weights, f"{name}.weight"
         self.first_stage_indexes.setdefault(weight_name, len(self._stages) - 1)
         (output_width, input_width), matrix = (
@@ -114,12 +113,9 @@ class Trace:
             weights.forward_matrices[weight_name],
         )
         plus, difference = self._emit_forward_rounding(weight_name, inputs)
-        input_norms = ABSENT
-        if self.architecture.has_gated_mlp and name.endswith("mlp_output"):
-            input_norms = self._emit_instruction(Opcode.ROW_NORMS, inputs.plus, Operand(1))
-        saved_inputs = Operand(input_width, weights.types.backward)
-        self._emit_instruction(Opcode.PACK_INPUTS, inputs.plus, saved_inputs)
-        outputs, bias = _create_value(output_width), weights.get_vector(f"{name}.bias")
+        input_norms = self._emit_input_norms(name, inputs.plus)
+        saved_inputs = self._emit_saved_inputs(inputs.plus)
+        outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
         operands = plus, ABSENT, outputs.plus, difference, outputs.plus, outputs.minus
         self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands)
         outputs.product = self._stages[-1][-1]
@@ -137,10 +133,10 @@ class Trace:
         self._backward_steps.append(emit_backward)
         return outputs
 
-    def apply_norm(self, name: str, inputs: _Value) -> _Value:
+    def apply_norm(self, name: str, inputs: Value) -> Value:
         self._limit_stage(_FORWARD_STAGE_WEIGHT_COUNT)
         weight, bias = self._weights.get_vector(f"{name}.weight"), self._weights.get_vector(f"{name}.bias")
-        outputs = _create_value(weight.width)
+        outputs = create_value(weight.width)
         self._emit_instruction(Opcode.NORM, inputs.plus, weight, bias, outputs.plus)
         self._emit_instruction(Opcode.SUM, inputs.minus, inputs.plus, outputs.minus)
         self._emit_instruction(Opcode.NORM, outputs.minus, weight, bias, outputs.minus)
@@ -166,9 +162,9 @@ class Trace:
         self._backward_steps.append(emit_backward)
         return outputs
 
-    def apply_head_norm(self, name: str, projections: _Value) -> _Value:
+    def apply_head_norm(self, name: str, projections: Value) -> Value:
         weight = self._weights.get_vector(f"{name}.weight")
-        outputs = _Value(
+        outputs = Value(
             *(
                 self._emit_instruction(Opcode.HEAD_NORM, operand, weight, Operand(operand.width))
                 for operand in projections.passes
@@ -184,12 +180,12 @@ class Trace:
         self._backward_steps.append(emit_backward)
         return outputs
 
-    def apply_attention(self, projections: _Value) -> _Value:
+    def apply_attention(self, projections: Value) -> Value:
         rotation, width = (
             self._weights.get_rotation(),
             self.architecture.head_count * self.architecture.head_size,
         )
-        context = _Value(
+        context = Value(
             *(
                 self._emit_instruction(Opcode.ATTENTION, *rotation, operand, Operand(width))
                 for operand in projections.passes
@@ -205,9 +201,9 @@ class Trace:
         self._backward_steps.append(emit_backward)
         return context
 
-    def apply_activation(self, inputs: _Value) -> _Value:
+    def apply_activation(self, inputs: Value) -> Value:
         width, is_gated = self.architecture.mlp_size, self.architecture.has_gated_mlp
-        outputs = _create_value(width) if is_gated else _Value(*inputs.passes)
+        outputs = create_value(width) if is_gated else Value(*inputs.passes)
         derivatives = Operand(inputs.plus.width, self._weights.types.derivatives)
         self._emit_instruction(Opcode.ACTIVATION, inputs.plus, outputs.plus, derivatives)
         self._emit_instruction(Opcode.ACTIVATION, inputs.minus, outputs.minus)
@@ -221,7 +217,7 @@ class Trace:
         self._backward_steps.append(emit_backward)
         return outputs
 
-    def add_residual(self, hidden: _Value, branch: _Value) -> _Value:
+    def add_residual(self, hidden: Value, branch: Value) -> Value:
         assert branch.product is not None, "a branch ends with a linear layer"
         for index, addend in zip(_PRODUCT_ADDENDS, hidden.passes, strict=True):
             branch.product.operands[index] = addend
@@ -238,25 +234,48 @@ class Trace:
         self, name: str, gradients: Operand, input_gradients: Operand, input_norms: Operand
     ) -> Operand:
         """Emit the inputs' gradients, and return the packed gradients of the outputs."""
-        matrix, factor = self._weights.backward_matrices[f"{name}.weight"], gradients
-        if matrix.element_type != gradients.element_type:
-            factor = Operand(gradients.width, matrix.element_type)
-            factor = self._emit_once(Opcode.ROUND, gradients, ABSENT, ABSENT, factor)
+        matrix = self._weights.backward_matrices[f"{name}.weight"]
+        factor = self._emit_backward_rounding(gradients)
         # Clipping changes the gradients in place, so a product that reads them directly comes first.
         if is_product_first := factor is gradients:
             self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
-        is_gated = self.architecture.has_gated_mlp and ".mlp_" in name
-        if is_gated and name.endswith("mlp_output"):  # Its gradients are also those of the residual stream.
-            gradients = self._emit_instruction(
-                Opcode.ROUND, gradients, ABSENT, ABSENT, Operand(gradients.width)
-            )
-        if is_gated or name.endswith(("head", "attention_input")):
-            self._emit_clipping(gradients, input_norms, is_propagated=False)
+        if self._clips_weight_gradients(name):
+            gradients = self._emit_weight_clipping(name, gradients, input_norms)
         bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
-        packed = self._emit_packing(gradients, matrix.element_type, bias_gradient)
+        packed = self._emit_packing(Opcode.PACK_GRADIENTS, gradients, bias_gradient)
         if not is_product_first:
             self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         return packed
+
+    def _emit_input_norms(self, name: str, inputs: Operand) -> Operand:
+        """Return the row weights for `_emit_weight_clipping`."""
+        if self.architecture.has_gated_mlp and name.endswith("mlp_output"):
+            return self._emit_instruction(Opcode.ROW_NORMS, inputs, Operand(1))
+        return ABSENT
+
+    def _emit_saved_inputs(self, inputs: Operand) -> Operand:
+        packed = Operand(inputs.width, self._weights.types.backward)
+        return self._emit_instruction(Opcode.PACK_INPUTS, inputs, packed)
+
+    def _emit_backward_rounding(self, gradients: Operand) -> Operand:
+        """Return the left operand of a backward product, which in float32 is gradients itself."""
+        if (element_type := self._weights.types.backward) == gradients.element_type:
+            return gradients
+        return self._emit_once(
+            Opcode.ROUND, gradients, ABSENT, ABSENT, Operand(gradients.width, element_type)
+        )
+
+    def _clips_weight_gradients(self, name: str) -> bool:
+        is_gated = self.architecture.has_gated_mlp and ".mlp_" in name
+        return is_gated or name.endswith(("head", "attention_input"))
+
+    def _emit_weight_clipping(self, name: str, gradients: Operand, input_norms: Operand) -> Operand:
+        """Return the clipped gradients of a layer's outputs, which may overwrite the unclipped ones."""
+        if name.endswith("mlp_output"):  # Its gradients are also those of the residual stream.
+            gradients = self._emit_instruction(
+                Opcode.ROUND, gradients, ABSENT, ABSENT, Operand(gradients.width)
+            )
+        return self._emit_clipping(gradients, input_norms, is_propagated=False)
 
     def _limit_stage(self, max_weight_count: int) -> None:
         if self._stage_weight_count >= max_weight_count:
@@ -279,16 +298,15 @@ class Trace:
             self._reusable_results[key] = self._emit_instruction(opcode, *operands)
         return self._reusable_results[key]
 
-    def _emit_packing(self, gradients: Operand, element_type: ElementType, bias_gradient: Operand) -> Operand:
-        packed = Operand(gradients.width, element_type)
-        key = Opcode.PACK_GRADIENTS, gradients, element_type
+    def _emit_packing(self, opcode: Opcode, gradients: Operand, bias_gradient: Operand) -> Operand:
+        packed, key = Operand(gradients.width, self._weights.types.backward), (opcode, gradients)
         if self._reusable_results.setdefault(key, packed) is packed:
-            self._emit_instruction(Opcode.PACK_GRADIENTS, gradients, packed, bias_gradient)
+            self._emit_instruction(opcode, gradients, packed, bias_gradient)
         elif bias_gradient is not ABSENT:
             self._emit_instruction(Opcode.ADD, gradients, bias_gradient)
         return self._reusable_results[key]
 
-    def _emit_forward_rounding(self, weight_name: str, inputs: _Value) -> tuple[Operand, Operand]:
+    def _emit_forward_rounding(self, weight_name: str, inputs: Value) -> tuple[Operand, Operand]:
         """Return the left operands of the plus pass and of the difference."""
         calibration, element_type = self._weights.calibration, self._weights.types.forward
         centers, factors = (calibration.get_row(weight_name, row) for row in (CENTERS_ROW, INPUT_FACTORS_ROW))
@@ -309,7 +327,7 @@ class Trace:
         self._emit_instruction(Opcode.CLIP, gradients, row_weights)
         return gradients
 
-    def _add_gradient(self, value: _Value, term: Operand) -> None:
+    def _add_gradient(self, value: Value, term: Operand) -> None:
         """Add term to the gradient of value, which may take over and later overwrite its buffer."""
         if value.gradients is ABSENT:
             value.gradients = term

@@ -12,6 +12,7 @@ from splittune.engine.kernels.codegen.matrices import (
     load_vector,
     read_matrix,
     round_up,
+    slice_columns,
     slice_rows,
     store_vector,
 )
@@ -35,9 +36,9 @@ class Hyperparameters(NamedTuple):
     first_moment_decay: float
     second_moment_decay: float
     factor: float  # The update is the direction times factor,
-    key_factor: float  # and times key_factor in the rows from key_start to key_stop.
-    key_start: int
-    key_stop: int
+    key_factor: float  # and times key_factor in key_rows and in key_columns.
+    key_rows: tuple[int, int]  # The start and the count, like the next.
+    key_columns: tuple[int, int]
     min_direction_scale: float  # See `_orthogonalize_direction`. 1 disables the scaling.
     dominant_factor: float  # Multiplies the update along the dominant input directions.
     block_row_count: int
@@ -169,6 +170,6 @@ def compute_tile_update(
         _orthogonalize_direction(
             direction, low_rank.view_factors(direction, factors_address), first, settings
         )
-    keys = slice_rows(direction, settings.key_start, settings.key_stop - settings.key_start)
-    newton_schulz.scale_matrix(keys, keys, settings.key_factor)
+    for keys in (slice_rows(direction, *settings.key_rows), slice_columns(direction, *settings.key_columns)):
+        newton_schulz.scale_matrix(keys, keys, settings.key_factor)
     encode_rows(direction, update, factors_address)

@@ -9,7 +9,6 @@ from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
     clear_matrix,
     copy_matrix,
@@ -28,7 +27,7 @@ from splittune.engine.kernels.codegen.synchronization import (
     unlock_mutex,
 )
 from splittune.engine.kernels.codegen.vectors import LANE_COUNT, extend_hashes
-from splittune.engine.kernels.products.dispatch import PACKING_WORKSPACE_BYTES, pack_weights
+from splittune.engine.kernels.products.dispatch import PACKING_WORKSPACE_BYTES, pack_copies
 from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.kernels.updates.encodings import add_encoded
 
@@ -42,7 +41,7 @@ REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPAC
 _WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
     index * len(Matrix._fields) for index in range(9)
 )
-_FORWARD_COPY, _BACKWARD_COPY, _CALIBRATION, _UNPACKED_COPY = _BLOCK_LOCATION
+_TRANSPOSED_COPY, _PLAIN_COPY, _CALIBRATION, _UNPACKED_COPY = _BLOCK_LOCATION
 
 
 class WeightTiles(NamedTuple):
@@ -147,11 +146,13 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
     unlock_mutex(mutex)
     if committed_version > version:
         return False
-    for start in (_FORWARD_COPY, _BACKWARD_COPY):
-        target, is_forward = read_matrix(tiles.locations, index, start), start == _FORWARD_COPY
-        calibration = read_matrix(tiles.locations, index, _CALIBRATION) if is_forward else ABSENT_MATRIX
-        if target.address:
-            pack_weights(staged, is_forward, calibration, target.address, target.element_type, scratch)
+    pack_copies(
+        staged,
+        read_matrix(tiles.locations, index, _TRANSPOSED_COPY),
+        read_matrix(tiles.locations, index, _PLAIN_COPY),
+        read_matrix(tiles.locations, index, _CALIBRATION),
+        scratch,
+    )
     unpacked = read_matrix(tiles.locations, index, _UNPACKED_COPY)
     if unpacked.address:
         copy_matrix(staged, unpacked)
