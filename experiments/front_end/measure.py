@@ -32,8 +32,8 @@ from msgspec.structs import replace
 from splittune.common.credentials import create_client_context
 from splittune.common.secrets import SecretsDirectory
 from splittune.job.pool_settings import PoolSettings
-from splittune.protocol.activations import encode_passes
-from splittune.protocol.messages import Ack, BeginRequest, Encoding, Grant, StepPayload, SubmitRequest
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
+from splittune.protocol.messages import Ack, BeginRequest, Grant, StepPayload, SubmitRequest
 from splittune.server.frontend import supervisor
 from splittune.server.frontend.link import Start
 from splittune.server.frontend.supervisor import Backend, FrontEndSupervisor
@@ -142,9 +142,9 @@ def run_clients(arguments, settings, secrets, shard_index, results):
         np.random.lognormal(np.log(arguments.tokens) - 0.18, 0.6, 200).clip(1, 256).round().astype(int)
     ):
         passes = np.random.randn(2, count, settings.architecture.hidden_size).astype(np.float32)
-        plus, minus = encode_passes(passes, Encoding.FLOAT16)
+        plus, minus = encode_passes(passes, DEFAULT_ENCODING)
         fields = {"note_lengths": np.array([count], "<u2").tobytes(), "labels": bytes(4 * count)}
-        payloads.append(StepPayload(**fields, plus=plus, minus=minus))
+        payloads.append(StepPayload(**fields, plus=plus, minus=minus, encoding=DEFAULT_ENCODING))
     uvloop.run(run_devices())
 
 

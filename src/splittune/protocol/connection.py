@@ -17,6 +17,7 @@ import h11
 from splittune.common.connecting import Target, connect_first, resolve_targets
 from splittune.common.credentials import Credential, create_client_context
 from splittune.common.errors import SplittuneError
+from splittune.common.tcp import shorten_retransmission_timeout
 from splittune.protocol.http_stream import HTTP_ERRORS, HttpStream
 from splittune.protocol.messages import CONTENT_TYPE
 from splittune.protocol.proxy import Proxy, find_proxy
@@ -199,6 +200,7 @@ class PoolConnection:
 
     def _configure_socket(self, tcp_socket: socket.socket) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        shorten_retransmission_timeout(tcp_socket)
         # CUBIC takes random loss for congestion, which doubles the time of an upload (journal/0380).
         with contextlib.suppress(AttributeError, OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")

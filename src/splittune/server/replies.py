@@ -108,8 +108,12 @@ def send_interim_response(request: web.BaseRequest, status: HTTPStatus = HTTPSta
         or request.version < HttpVersion11
     ):
         return False
-    transport.write(f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode())
+    transport.write(encode_interim_response(status))
     return True
+
+
+def encode_interim_response(status: HTTPStatus) -> bytes:
+    return f"HTTP/1.1 {status.value} {status.phrase}\r\n\r\n".encode()
 
 
 def decode_message(body: bytes, message_type: type[_Message]) -> _Message:
@@ -162,6 +166,14 @@ def convert_error(error: Exception) -> Refusal | Rejection:
 
 
 def encode_response(reply: msgspec.Struct, *, is_json: bool = False) -> web.Response:
+    status, headers, body = build_response_parts(reply, is_json=is_json)
+    return web.Response(status=status, headers=headers, body=body)
+
+
+def build_response_parts(
+    reply: msgspec.Struct, *, is_json: bool = False
+) -> tuple[int, dict[str, str], bytes]:
+    """Return the status, the headers and the body."""
     status = 200
     headers = {"Content-Type": "application/json" if is_json else CONTENT_TYPE}
     if isinstance(reply, Refusal):
@@ -171,5 +183,4 @@ def encode_response(reply: msgspec.Struct, *, is_json: bool = False) -> web.Resp
         status = _REJECTION_STATUSES[reply.cause]
         if status == 401:
             headers["WWW-Authenticate"] = "Bearer"
-    body = msgspec.json.encode(reply) if is_json else msgspec.msgpack.encode(reply)
-    return web.Response(status=status, headers=headers, body=body)
+    return status, headers, msgspec.json.encode(reply) if is_json else msgspec.msgpack.encode(reply)

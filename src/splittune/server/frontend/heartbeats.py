@@ -3,12 +3,12 @@
 import itertools
 import re
 import time
+from collections.abc import Callable
 
 from aiohttp import HttpVersion11, web
 
 from splittune.protocol.connection import PROGRESS_PREFERENCE, SENT_CONNECTION_HEADER
 from splittune.server.frontend.link import TICK_INTERVAL_SECONDS
-from splittune.server.replies import send_interim_response
 
 _PREFERENCE_PATTERN = re.compile(rf"(^|,)\s*{PROGRESS_PREFERENCE}\s*($|[,;])", re.IGNORECASE)
 
@@ -35,17 +35,21 @@ def prefers_heartbeats(request: web.BaseRequest) -> bool:
 class HeartbeatSchedule:
     def __init__(self, interval_seconds: float) -> None:
         self._interval_seconds = interval_seconds
-        self._requests: dict[int, tuple[float, web.BaseRequest]] = {}  # By id, with the due time; in order.
+        self._requests: dict[
+            int, tuple[float, Callable[[], bool]]
+        ] = {}  # By id, with the due time; in order.
 
-    def add_request(self, request: web.BaseRequest) -> None:
-        self._requests[id(request)] = time.monotonic() + self._interval_seconds, request
+    def add_request(self, request: object, send_heartbeat: Callable[[], bool]) -> None:
+        """send_heartbeat returns whether another will be due."""
+        self._requests[id(request)] = time.monotonic() + self._interval_seconds, send_heartbeat
 
-    def remove_request(self, request: web.BaseRequest) -> None:
+    def remove_request(self, request: object) -> None:
         self._requests.pop(id(request), None)
 
     def send_due_heartbeats(self) -> None:
-        horizon = time.monotonic() + TICK_INTERVAL_SECONDS / 2
-        for _, request in list(itertools.takewhile(lambda item: item[0] <= horizon, self._requests.values())):
-            self.remove_request(request)
-            if send_interim_response(request):
-                self.add_request(request)
+        now = time.monotonic()
+        horizon = now + TICK_INTERVAL_SECONDS / 2
+        due_items = itertools.takewhile(lambda item: item[1][0] <= horizon, self._requests.items())
+        for key, (_, send_heartbeat) in list(due_items):
+            if self._requests.pop(key, None) and send_heartbeat():
+                self._requests[key] = now + self._interval_seconds, send_heartbeat

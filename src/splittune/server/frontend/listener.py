@@ -21,6 +21,8 @@ import aiofastnet
 from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 
 from splittune.common.linux import release_free_memory
+from splittune.common.tcp import shorten_retransmission_timeout
+from splittune.server.frontend.repeated_requests import RepeatingConnection
 from splittune.server.replies import HTTP_SERVER_OPTIONS
 
 IDLE_TIMEOUT_SECONDS = 120.0
@@ -43,7 +45,7 @@ _MIN_COLLECTED_CONNECTION_COUNT = 256
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
-class _Connection(web.RequestHandler):
+class _Connection(RepeatingConnection):
     on_data: Callable[["_Connection"], None]
     accepted_socket: socket.socket
     received_bytes = 0
@@ -51,10 +53,10 @@ class _Connection(web.RequestHandler):
     _head_bytes = 0  # Of the request that is being received.
     _body: StreamReader = EMPTY_PAYLOAD  # Until it is complete.
 
-    def data_received(self, data: bytes) -> None:
+    def parse_bytes(self, data: bytes) -> None:
         size_bytes, message_count = len(data), len(self._messages)
         is_head = self._body.is_eof()
-        super().data_received(data)
+        super().parse_bytes(data)
         if is_head or self._body.is_eof():
             size_bytes += _LINE_OVERHEAD_BYTES * data.count(b"\n")
         self.received_bytes += size_bytes
@@ -158,6 +160,7 @@ class HttpsListener:
         loop, server = asyncio.get_running_loop(), _Server(handle_request, self._remove_connection)
         loop.set_exception_handler(_log_loop_error)
         self._socket.setblocking(False)
+        shorten_retransmission_timeout(self._socket)
         self._socket.listen(_BACKLOG)
         try:
             while True:

@@ -1,24 +1,26 @@
 """Answers `begin`, `submit` and `job` through the gateway, and forwards every other request."""
 
 import asyncio
-import contextlib
-import socket
 from collections import OrderedDict
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple, NoReturn
 
+import msgspec
 from aiohttp import web
 
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.common.signing import Identity, Signer
+from splittune.common.tcp import delay_acknowledgements
 from splittune.job.settings import JobSettings
-from splittune.protocol.messages import BeginRequest, RefusalCause, SubmitRequest
+from splittune.protocol.messages import BeginRequest, Refusal, RefusalCause, Rejection, SubmitRequest
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.frontend.forwarding import Forwarder
 from splittune.server.frontend.heartbeats import HeartbeatSchedule, can_receive_heartbeats, prefers_heartbeats
 from splittune.server.frontend.link import Failure, RemoteGateway
+from splittune.server.frontend.repeated_requests import RepeatedRequests, RepeatingConnection, Route
 from splittune.server.frontend.steps import StepRequests
 from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import Caller, RequestError, build_caller, build_refusal
@@ -29,8 +31,10 @@ from splittune.server.replies import (
     decode_message,
     encode_response,
     read_body,
+    send_interim_response,
 )
 
+_SUBMIT_PATH = "/v1/submit"
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
@@ -55,13 +59,9 @@ def _abort_connection(connection: web.RequestHandler) -> None:
         connection.transport.abort()
 
 
-def _delay_tcp_acknowledgements(request: web.BaseRequest) -> None:
-    """After a pause, Linux acknowledges every segment, which adds a third to a step's packets (journal/0380).
-
-    The kernel resets the option whenever an acknowledgement times out, so each response sets it again.
-    """
-    with contextlib.suppress(AttributeError, OSError):  # The connection is closed, or this is not Linux.
-        request.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+async def _refuse_excess_request() -> NoReturn:
+    await asyncio.sleep(_RATE_LIMIT_DELAY_SECONDS)
+    raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
 
 
 class Router:
@@ -88,6 +88,7 @@ class Router:
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
         self.heartbeats = HeartbeatSchedule(self._steps.heartbeat_seconds)
+        self._repeated_requests = RepeatedRequests(self.heartbeats)
         gateway.inactivity_timeout_seconds = 4 / 3 * self._steps.heartbeat_seconds
         self._max_upload_bytes = self._steps.validator.max_body_size_bytes
         self._uploads = UploadReader(
@@ -114,39 +115,64 @@ class Router:
     async def _handle_device_request(self, request: web.BaseRequest) -> web.StreamResponse:
         site = None
         try:
-            caller, requests = self._get_session(self._authenticate_request(request, Role.DEVICE))
+            identity = self._authenticate_request(request, Role.DEVICE)
+            caller, requests = self._get_session(identity)
             site = caller.site
             if not requests.try_consume(self._loop.time()):
-                await asyncio.sleep(_RATE_LIMIT_DELAY_SECONDS)
-                raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
-            return await self._route_device_request(request, caller)
+                await _refuse_excess_request()
+            return await self._route_device_request(request, identity, caller)
         except (RequestError, InvalidInputError) as error:
-            reply = convert_error(error)
-            self._gateway.link.send_message(Failure(reply, site))
-            return encode_response(reply)
+            return encode_response(self._record_failure(error, site))
         finally:
             self.heartbeats.remove_request(request)
-            _delay_tcp_acknowledgements(request)
+            delay_acknowledgements(request.transport)
 
-    async def _route_device_request(self, request: web.BaseRequest, caller: Caller) -> web.StreamResponse:
+    async def _answer_repeated_request(
+        self, identity: Identity, path: str, has_heartbeats: bool, connection: web.RequestHandler, body: bytes
+    ) -> msgspec.Struct:
+        self.request_count += 1
+        self.upload_bytes += len(body)
+        self._record_authentication(connection)
+        caller, requests = self._get_session(identity)
+        try:
+            if not requests.try_consume(self._loop.time()):
+                del body
+                await _refuse_excess_request()
+            pending_reply = self._answer_step(caller, path, body, has_heartbeats)
+            del body
+            return await pending_reply
+        except (RequestError, InvalidInputError) as error:
+            return self._record_failure(error, caller.site)
+
+    def _answer_step(
+        self, caller: Caller, path: str, body: bytes, has_heartbeats: bool
+    ) -> Awaitable[msgspec.Struct]:
+        """The caller must keep no reference to body, so that it is freed before the wait."""
+        if path == _SUBMIT_PATH:
+            return self._steps.submit_step(caller, decode_message(body, SubmitRequest), has_heartbeats)
+        return self._steps.begin_step(caller, decode_message(body, BeginRequest), has_heartbeats)
+
+    def _record_failure(self, error: Exception, site: str | None) -> Refusal | Rejection:
+        reply = convert_error(error)
+        self._gateway.link.send_message(Failure(reply, site))
+        return reply
+
+    async def _route_device_request(
+        self, request: web.BaseRequest, identity: Identity, caller: Caller
+    ) -> web.StreamResponse:
         match request.method, request.path:
-            case "POST", "/v1/submit":
+            case "POST", "/v1/submit" | "/v1/begin" as path:
                 has_heartbeats = self._start_heartbeats(request)
-                # No variable keeps the payload, so it is freed before the wait.
-                ack = await self._steps.submit_step(
-                    caller,
-                    decode_message(
-                        await self._read_body(request, caller, self._max_upload_bytes), SubmitRequest
-                    ),
-                    has_heartbeats,
+                max_size_bytes = self._max_upload_bytes if path == _SUBMIT_PATH else _MAX_SMALL_BODY_BYTES
+                if isinstance(request.protocol, RepeatingConnection):
+                    answer_request = partial(self._answer_repeated_request, identity, path, has_heartbeats)
+                    sends_heartbeats = has_heartbeats and prefers_heartbeats(request)
+                    route = Route(self._repeated_requests, max_size_bytes, sends_heartbeats, answer_request)
+                    request.protocol.add_route(request, route)
+                reply = await self._answer_step(
+                    caller, path, await self._read_body(request, caller, max_size_bytes), has_heartbeats
                 )
-                return encode_response(ack)
-            case "POST", "/v1/begin":
-                has_heartbeats = self._start_heartbeats(request)
-                message = decode_message(
-                    await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES), BeginRequest
-                )
-                return encode_response(await self._steps.begin_step(caller, message, has_heartbeats))
+                return encode_response(reply)
             case "POST", path:
                 max_size_bytes = self._max_upload_bytes if path == "/v1/predict" else _MAX_SMALL_BODY_BYTES
                 body = await self._read_body(request, caller, max_size_bytes)
@@ -190,7 +216,7 @@ class Router:
     def _start_heartbeats(self, request: web.BaseRequest) -> bool:
         """Return whether the client can receive heartbeats, even if this request asks for none."""
         if (has_heartbeats := can_receive_heartbeats(request)) and prefers_heartbeats(request):
-            self.heartbeats.add_request(request)
+            self.heartbeats.add_request(request, partial(send_interim_response, request))
         return has_heartbeats
 
     def _authenticate_request(self, request: web.BaseRequest, *roles: Role) -> Identity:
