@@ -94,15 +94,24 @@ class LargeRoundTraining:
     """
 
     def __init__(
-        self, job: JobDirectory, texts: Sequence[str], round_step_count: int, seed: int, core_count: int
+        self,
+        job: JobDirectory,
+        texts: Sequence[str],
+        round_step_count: int,
+        seed: int,
+        core_count: int,
+        stale_share: float | None = None,
     ) -> None:
+        """By default, stale_share is that of a saturated pool."""
         torch.set_num_threads(1)
         settings = job.load_settings()
+        if stale_share is None:
+            stale_share = _STALE_SHARE_FACTOR * settings.pool.max_stale_fraction
         front_thread_count = math.ceil(core_count / _CORES_PER_FRONT_THREAD)
         # The front's threads idle once the next round is ready, so the engine shares one of their cores.
         engine_settings = EngineSettings.from_job(settings, core_count - front_thread_count + 1)
         self.totals = RunningTotals()
-        self._training, self._stale_fraction = settings.training, settings.pool.max_stale_fraction
+        self._training, self._stale_member_count = settings.training, math.ceil(stale_share * _MEMBER_COUNT)
         self._engine, self._front_weights = (
             Engine(engine_settings, load_base_arrays(job)),
             load_front_arrays(job),
@@ -138,7 +147,7 @@ class LargeRoundTraining:
         self._payloads = self._next_round.result()
         self._next_round = self._request_round()
         self._gradients: list[list[Buffer]] = [[] for _ in self._engine.tiles]
-        self._compute_shares(range(math.ceil(_STALE_SHARE_FACTOR * self._stale_fraction * _MEMBER_COUNT)))
+        self._compute_shares(range(self._stale_member_count))
 
     def _finish_round(self) -> dict[int, Buffer]:
         """Compute the other steps, and return each tile's update."""
