@@ -6,6 +6,7 @@ aisles, field order, wording, abbreviations, letter case and a typo rate. A devi
 """
 
 import functools
+import itertools
 import json
 import random
 from collections.abc import Callable, Sequence
@@ -38,9 +39,14 @@ def _split_alternatives(alternatives: str) -> list[str]:
     return alternatives.split("|")
 
 
+@functools.cache
+def _list_cumulative_weights(count: int) -> list[float]:
+    return list(itertools.accumulate(1 / rank for rank in range(1, count + 1)))
+
+
 def _choose_skewed(rng: random.Random, values: Sequence[_T]) -> _T:
     """Choose from values with Zipf weights: the value of rank r has weight 1 / r."""
-    return rng.choices(values, [1 / rank for rank in range(1, len(values) + 1)])[0]
+    return rng.choices(values, cum_weights=_list_cumulative_weights(len(values)))[0]
 
 
 def _add_typo(word: str, rng: random.Random) -> str:
