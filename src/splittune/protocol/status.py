@@ -11,7 +11,7 @@ import msgspec
 from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
 
 
-class Distribution(msgspec.Struct, frozen=True, kw_only=True):
+class Distribution(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """A histogram's summary. Quantiles are upper bounds, at most 10% above the exact value."""
 
     count: int = 0
@@ -23,7 +23,7 @@ class Distribution(msgspec.Struct, frozen=True, kw_only=True):
     buckets: list[tuple[float, int]] = []  # Ascending (inclusive upper bound, count); empty ones omitted.
 
 
-class StepMetrics(msgspec.Struct, frozen=True, kw_only=True):
+class StepMetrics(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Recent acked steps of one site, one server or the pool."""
 
     steps_per_second: float
@@ -80,7 +80,7 @@ class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):
     figures: ServerMetrics | None  # None if stopped or unreachable.
 
 
-class FirstPassMetrics(msgspec.Struct, frozen=True, kw_only=True):
+class FirstPassMetrics(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The live model on the latest notes that it had not seen. They omit the steps of outlying devices."""
 
     loss: float
@@ -104,7 +104,7 @@ class OutlyingDevice(msgspec.Struct, frozen=True, kw_only=True):
     age_seconds: float  # Since the last one.
 
 
-class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
+class SiteStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     site: str
     limit_steps_per_second: float | None  # 0: paused.
     acked_step_count: int = 0

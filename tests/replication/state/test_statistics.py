@@ -2,7 +2,13 @@ import msgspec
 
 from splittune.replication.state.ledger import Ledger
 from splittune.replication.state.outliers import MAX_SUSPECT_COUNT, WARNING_SCORE_THRESHOLD
-from splittune.replication.state.statistics import MAX_SITE_COUNT, OTHER_SITES, POOL_INDEX, TrainingStatistics
+from splittune.replication.state.statistics import (
+    MAX_SITE_COUNT,
+    OTHER_SITES,
+    POOL_INDEX,
+    TrainingStatistics,
+    compute_means,
+)
 from tests.support.rounds import ScoredStep, build_update, commit_round
 
 STEPS = [
@@ -82,3 +88,16 @@ def test_round_whose_addition_fails_halfway_leaves_the_statistics_unchanged(monk
     )
 
     assert ledger.version == 4 and ledger.statistics.export_state() == state
+
+
+def test_each_of_5000_sites_has_its_own_figures_and_a_round_changes_only_those_of_its_sites():
+    ledger = Ledger("job", 10**9)
+    commit_round(ledger, [ScoredStep(f"d{index}", f"s{index}", 1 + index / 5000) for index in range(5000)])
+    earlier_sites = ledger.statistics.sites.copy()
+    commit_round(ledger, [ScoredStep("d4999", "s4999", 3.0), ScoredStep("faulty", "s7", 12.0)])
+
+    statistics = ledger.statistics
+    changed_indexes = [POOL_INDEX, statistics.site_indexes["s7"], statistics.site_indexes["s4999"]]
+    assert (statistics.sites != earlier_sites).nonzero()[0].tolist() == changed_indexes
+    assert statistics.sites["step_count"][changed_indexes].tolist() == [5002, 2, 2]
+    assert 2.4 < compute_means(statistics.sites["training"])[changed_indexes[2]] < 2.6

@@ -231,3 +231,30 @@ def test_header_of_a_finished_job_is_amber_while_there_are_warnings(browser, tmp
         wait_for_text(browser, "warnings", "dock")
         assert get_text(browser, "job").endswith("finished, 1 warning")
         assert count_elements(browser, "#job .warning") == 1
+
+
+def test_thousands_of_sites_are_shown_in_part_and_the_filter_finds_the_others(pool, device, browser):
+    device.take_step()
+    browser.get(pool.urls[0])
+    browser.execute_script("""
+        const fetchOriginal = fetch;
+        window.fetch = async (url, options) => {
+          const status = await (await fetchOriginal(url, options)).json();
+          status.sites = Array.from({ length: 2000 }, (_, index) => ({
+            ...status.sites[0],
+            site: `Depot ${index}.`,
+            acked_step_count: index,
+            is_outlying: index === 3,
+            limit_steps_per_second: index === 5 ? 0 : null,
+          }));
+          return Response.json(status);
+        };
+    """)
+    sign_in(browser, pool.secrets.operator_credential_path)
+    wait_for_text(browser, "sites", "100 of 2,000 sites")
+
+    text = get_text(browser, "sites")
+    assert [index for index in range(2000) if f"Depot {index}." in text] == [3, 5, *range(1902, 2000)]
+    browser.find_element(By.ID, "site-filter").send_keys("depot 7.")
+    wait_for_text(browser, "quality", "Depot 7.")
+    assert count_elements(browser, "#quality tbody tr") == count_elements(browser, "#sites tbody tr") == 1

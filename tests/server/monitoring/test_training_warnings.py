@@ -64,7 +64,7 @@ class Training:
                 limit_steps_per_second=None,
                 refusal_count=0,
                 recent=None,
-                **build_site_fields(ledger.statistics.sites[index], ledger.version, unix_time),
+                **build_site_fields(ledger.statistics.sites[[index]], ledger.version, unix_time)[0],
             )
             for site, index in ledger.statistics.site_indexes.items()
         ]
@@ -341,4 +341,4 @@ def test_model_that_is_still_near_a_uniform_guess_names_no_site(loss_range):
     for _ in range(100):
         commit_round(ledger, [ScoredStep(str(index), "site", rng.uniform(*loss_range)) for index in range(9)])
 
-        assert not build_site_fields(ledger.statistics.sites[1], ledger.version, 0)["is_outlying"]
+        assert not build_site_fields(ledger.statistics.sites, ledger.version, 0)[1]["is_outlying"]

@@ -16,7 +16,9 @@ def test_quantiles_of_merged_histograms_are_upper_bounds_within_ten_percent(grou
         values = np.array([(value / 1000, value, -1, 0) for _, value in group], float)
         parts.append(build_histograms([site for site, _ in group], values))
     merged = merge_histograms(parts)
-    distributions = merged.build_distributions() | merge_histograms(parts, site="all").build_distributions()
+    distributions = (
+        merged.build_distributions() | merge_histograms(parts, lambda site: "all").build_distributions()
+    )
 
     assert set(distributions) == {"all", *(site for group in groups for site, _ in group)}
     for name, figures in distributions.items():

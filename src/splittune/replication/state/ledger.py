@@ -5,7 +5,7 @@ byte for byte.
 """
 
 from collections import deque
-from collections.abc import Set
+from collections.abc import Iterator, Set
 
 import msgspec
 import numpy as np
@@ -32,6 +32,8 @@ _MAX_UNFLUSHED_ROUND_COUNT = 64  # A disk that lags further copies the earlier r
 _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
 )
+_IMPORTED_SESSION_COUNT = 16_384  # Between two pauses of `iterate_import`.
+_EMPTY_BINARY, _BINARY_32_PREFIX = b"\xc4\x00", b"\xc6"  # Of MessagePack.
 _SEQUENCE_OFFSET = dict(STEP_RECORD_DTYPE.fields or ())["sequence"][1]
 
 
@@ -239,24 +241,43 @@ class Ledger:
                 self.statistics = statistics
 
     def export_state(self) -> bytes:
+        return b"".join(self.list_state_buffers())
+
+    def list_state_buffers(self) -> list[Buffer]:
+        """Return `export_state` in pieces. They are valid until the next change of the ledger."""
         self.update_statistics()
         summary = msgspec.structs.replace(self._summary, encoded_control=self._control.encode_control())
-        state = _State(summary, self._sessions.get_bytes())
+        sessions = self._sessions.get_bytes()
+        is_large = len(sessions) >= 1 << 16  # MessagePack then has a length of 32 bits.
+        state = _State(summary, sessions[:0] if is_large else sessions)
         state.branch_tags, state.last_steps = self._branch_tags.content, self.last_steps.encode()
         with isolate_failure("exporting the training statistics"):
             state.statistics = self.statistics.export_state()
-        return msgspec.msgpack.encode(state)
+        encoded = msgspec.msgpack.encode(state)
+        if not is_large:
+            return [encoded]
+        offset = encoded.index(_EMPTY_BINARY, 1 + len(msgspec.msgpack.encode(summary)))
+        head = encoded[:offset] + _BINARY_32_PREFIX + len(sessions).to_bytes(4, "big")
+        return [head, sessions, encoded[offset + len(_EMPTY_BINARY) :]]
 
     def import_state(self, state: Buffer) -> None:
         """Replace the contents with the result of export_state."""
+        for _ in self.iterate_import(state):
+            pass
+
+    def iterate_import(self, state: Buffer) -> Iterator[None]:
+        """Like import_state, with pauses in a large table. The ledger changes only after the last pause."""
         decoded = msgspec.msgpack.decode(state, type=_State)
+        sessions, table = np.frombuffer(decoded.sessions, SESSION_DTYPE), SessionTable()
+        for start in range(0, len(sessions), _IMPORTED_SESSION_COUNT):
+            if start:
+                yield
+            table.store_sessions(sessions[start : start + _IMPORTED_SESSION_COUNT])
         self._summary, self.statistics, self._unobserved_rounds = decoded.summary, TrainingStatistics(), []
         with isolate_failure("importing the training statistics"):
             self.statistics = TrainingStatistics(decoded.statistics)
         self._control, self._summary.encoded_control = ControlState(self._summary.encoded_control), b""
-        sessions = np.frombuffer(decoded.sessions, SESSION_DTYPE)
-        self._sessions = SessionTable()
-        self._sessions.store_sessions(sessions)
+        self._sessions = table
         self._branch_tags = BranchTags(decoded.branch_tags)
         self.last_steps = (
             StoredSteps.decode(decoded.last_steps) if decoded.last_steps else _find_last_steps(sessions)

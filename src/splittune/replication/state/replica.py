@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, run_to_completion
@@ -16,11 +18,27 @@ from splittune.replication.state.ledger import Ledger
 _MAX_REPLAYED_ROUND_COUNT = 12
 # Of the updates in memory. The last round always stays, since the trainer keeps it. Logs have the others.
 _MAX_RECENT_BYTES = 64 << 20
+_MAX_UNPAUSED_DEVICE_COUNT = 1_000  # With more, replaying many rounds at once would stall the event loop.
+_COPIED_BYTES = 4 << 20  # In one iteration of the event loop.
 
 
 def is_replay_cheaper(held_version: int, version: int) -> bool:
     """Return whether the updates from held_version to version are smaller than the state at version."""
     return version - held_version <= _MAX_REPLAYED_ROUND_COUNT
+
+
+async def _join_buffers(buffers: Sequence[Buffer]) -> Buffer:
+    """Other tasks run during the copy, which takes 0.1 s for the ledger of a million devices."""
+    if (size_bytes := sum(map(len, buffers))) <= _COPIED_BYTES:
+        return b"".join(buffers)
+    result, offset = np.empty(size_bytes, np.uint8).data, 0
+    for buffer in buffers:
+        for start in range(0, len(buffer), _COPIED_BYTES):
+            chunk = memoryview(buffer)[start : start + _COPIED_BYTES]
+            result[offset : offset + len(chunk)] = chunk
+            offset += len(chunk)
+            await asyncio.sleep(0)
+    return result
 
 
 class Replica:
@@ -70,14 +88,17 @@ class Replica:
         return await self.trainer.compute_digest() + self.ledger.compute_digest()
 
     async def export_part(self, part: int) -> Buffer:
-        return self.ledger.export_state() if part == LEDGER_PART else await self.trainer.export_tile(part)
+        if part == LEDGER_PART:
+            return await _join_buffers(self.ledger.list_state_buffers())
+        return await self.trainer.export_tile(part)
 
     async def estimate_state_bytes(self) -> int:
         """Return the size of all exported parts, extrapolated from the largest tile."""
         tile_sizes = self.trainer.tile_sizes
         async with self.lock:
             tile_bytes = len(await self.export_part(tile_sizes.index(max(tile_sizes))))
-            return len(await self.export_part(LEDGER_PART)) + tile_bytes * sum(tile_sizes) // max(tile_sizes)
+            ledger_bytes = sum(map(len, self.ledger.list_state_buffers()))
+            return ledger_bytes + tile_bytes * sum(tile_sizes) // max(tile_sizes)
 
     async def commit_round(
         self,
@@ -145,10 +166,13 @@ class Replica:
     async def _apply_deltas(self, deltas: Mapping[int, PartDelta]) -> None:
         if ledger_delta := deltas.get(LEDGER_PART):
             if ledger_delta.state is not None:
-                self.ledger.import_state(ledger_delta.state)
+                for _ in self.ledger.iterate_import(ledger_delta.state):
+                    await asyncio.sleep(0)
             for update in ledger_delta.updates:
                 self.ledger.apply_update(update)
-            self.ledger.update_statistics()
+                self.ledger.update_statistics()
+                if self.ledger.device_count > _MAX_UNPAUSED_DEVICE_COUNT:
+                    await asyncio.sleep(0)
         if tile_deltas := {
             part: TileDelta(delta.state, delta.updates)
             for part, delta in deltas.items()

@@ -17,6 +17,8 @@ Sessions = npt.NDArray[np.void]
 _ROW_DTYPE = np.dtype(f"V{SESSION_DTYPE.itemsize}")  # NumPy copies a structured row field by field.
 _WORD_COUNT = SESSION_DTYPE.itemsize // 8
 _SCRUBBED_ROW_COUNT = 4096  # By each digest.
+# Copying a larger table would stall the event loop, so it reserves address space, which costs no memory.
+_MAX_COPIED_ROW_COUNT, _RESERVED_ROW_COUNT = 1 << 16, 1 << 23
 
 
 class SessionTable:
@@ -77,8 +79,10 @@ class SessionTable:
         self._sorted_keys = np.insert(self._sorted_keys, positions, device_keys[order])
         self._row_indexes = np.insert(self._row_indexes, positions, indexes[order])
         if len(self) >= len(self._rows):
-            self._rows = np.concatenate([self._rows, np.zeros(len(self), _ROW_DTYPE)])
-            self._checksums = np.concatenate([self._checksums, np.zeros(len(self), np.uint64)])
+            capacity = max(2 * len(self), _RESERVED_ROW_COUNT * (len(self) > _MAX_COPIED_ROW_COUNT))
+            rows, checksums = np.zeros(capacity, _ROW_DTYPE), np.zeros(capacity, np.uint64)
+            rows[: len(self._rows)], checksums[: len(self._rows)] = self._rows, self._checksums
+            self._rows, self._checksums = rows, checksums
         return indexes
 
     def _update_checksums(self, indexes: npt.NDArray[np.intp], rows: npt.NDArray[np.void]) -> None:

@@ -18,7 +18,7 @@ from splittune.replication.state.outliers import SUSPECT_DTYPE, OutlierScores
 from splittune.replication.state.step_observations import OBSERVATION_DTYPE, Observations
 
 OTHER_SITES = "(other)"
-MAX_SITE_COUNT = 4096
+MAX_SITE_COUNT = 8192
 POOL_INDEX = 0  # The row that covers all sites.
 SITE_WARNING_SCORE_THRESHOLD = 32
 # A recent mean covers about an eighth of its tokens so far, within these limits.
@@ -80,6 +80,7 @@ _SITE_DTYPE = np.dtype(
         ("outlier_baseline", "<f8"),  # The training loss when outlier_score last started to count.
     ]
 )
+_RAW_SITE_DTYPE = np.dtype(f"V{_SITE_DTYPE.itemsize}")  # NumPy copies a structured row field by field.
 _STORED_SITE_FIELDS = list(_STORED_SITE_DTYPE.names or ())
 _SAMPLE_DTYPE = np.dtype([("device_key", "<u8"), ("scalar", "<f4"), ("linearized_scalar", "<f4")])
 _Floats = npt.NDArray[np.float64]
@@ -118,7 +119,8 @@ class TrainingStatistics:
     def copy(self) -> "TrainingStatistics":
         """Return statistics whose `add_round` does not change these."""
         other = copy.copy(self)
-        other.site_indexes, other.sites = dict(self.site_indexes), self.sites.copy()
+        other.site_indexes = dict(self.site_indexes)
+        other.sites = self.sites.view(_RAW_SITE_DTYPE).copy().view(_SITE_DTYPE)
         other.outliers, other._site_device_keys = copy.copy(self.outliers), self._site_device_keys.copy()
         return other
 
@@ -150,10 +152,15 @@ class TrainingStatistics:
             return
         parts = list(map(_decode_observations, encoded_observations))
         rows = np.frombuffer(b"".join(part.rows for part in parts), OBSERVATION_DTYPE)
-        site_indexes = np.concatenate(list(map(self._index_sites, parts)))
-        if new_count := len(self.site_indexes) + 1 - len(self.sites):
-            self.sites = np.concatenate([self.sites, np.zeros(new_count, _SITE_DTYPE)])
-        sites, unix_time = self.sites, max(part.unix_time for part in parts)
+        table_indexes = np.concatenate(list(map(self._index_sites, parts)))  # Into self.sites, by step.
+        table = self.sites.view(_RAW_SITE_DTYPE)
+        if new_count := len(self.site_indexes) + 1 - len(table):
+            table = np.concatenate([table, np.zeros(new_count, _RAW_SITE_DTYPE)])
+            self.sites = table.view(_SITE_DTYPE)
+        # The work follows the round's size: sites has only the pool's row and those of the round's sites.
+        is_present = np.bincount(np.append(table_indexes, POOL_INDEX), minlength=len(table)) > 0
+        sites, site_indexes = table[is_present].view(_SITE_DTYPE), (is_present.cumsum() - 1)[table_indexes]
+        unix_time = max(part.unix_time for part in parts)
         version = int(records["scored_version"][-1])
 
         def sum_by_site(values: _Floats | npt.NDArray[np.bool_] | None = None) -> _Floats:
@@ -169,8 +176,8 @@ class TrainingStatistics:
             sum_by_site(step_losses * is_inlier),
         )
         _add_tokens(sites["reference"], *reference_sums, 0.0, version, unix_time)
-        limits = self._compute_outlier_limits()
-        is_kept = ~self._add_outliers(records, rows, site_indexes, parts, unix_time, limits)
+        limits = _compute_outlier_limits(sites)
+        is_kept = ~self._add_outliers(records, rows, table_indexes, parts, unix_time, limits[site_indexes])
         is_kept &= is_uploaded(records)
         step_unseen_losses = np.minimum(rows["unseen_loss_sum"], MAX_LOSS_NATS * rows["unseen_token_count"])
         unseen_tokens, unseen_losses, correct_counts, tokens, loss_sums = (
@@ -188,7 +195,7 @@ class TrainingStatistics:
             _sum_without_each_group(values * is_kept, records, site_indexes, len(sites))
             for values in (rows["unseen_token_count"], step_unseen_losses)
         )
-        self._add_trimmed_tokens(trimmed_tokens, trimmed_losses, unseen_tokens)
+        _add_trimmed_tokens(sites, trimmed_tokens, trimmed_losses, unseen_tokens)
         _add_tokens(
             sites["repeated"], tokens - unseen_tokens, loss_sums - unseen_losses, 0.0, version, unix_time
         )
@@ -202,13 +209,14 @@ class TrainingStatistics:
         changes = np.where(is_outlying, 2 * sum_by_site(exceeds_loss_limit & is_kept) > kept_counts, -2) * (
             kept_counts > 0
         )
-        self._restart_outlier_scores()
+        _restart_outlier_scores(sites)
         sites["outlier_score"] = np.clip(
             sites["outlier_score"] + changes, 0, 2 * SITE_WARNING_SCORE_THRESHOLD
         )
-        self._update_baselines()
+        _update_baselines(sites)
+        table[is_present] = sites.view(_RAW_SITE_DTYPE)
         self._add_samples(records, rows)
-        self._add_devices(records, site_indexes)
+        self._add_devices(records, table_indexes)
 
     def _index_sites(self, part: Observations) -> npt.NDArray[np.intp]:
         """Return the row of each step's site."""
@@ -228,12 +236,6 @@ class TrainingStatistics:
             np.count_nonzero((records["sequence"] == 1) & ~is_uploaded(records))
         )
 
-    def _compute_outlier_limits(self) -> _Floats:
-        """Return, for each row of sites, the loss above which a step is far from its ordinary steps."""
-        reference = self.sites["reference"]
-        has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
-        return np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
-
     def _add_outliers(
         self,
         records: StepRecords,
@@ -241,13 +243,13 @@ class TrainingStatistics:
         site_indexes: npt.NDArray[np.intp],
         parts: Sequence[Observations],
         unix_time: float,
-        limits: _Floats,
+        step_limits: _Floats,
     ) -> npt.NDArray[np.bool_]:
         """Count each outlying step against its device if it is far above its site's other steps too.
 
         Unfamiliar text raises the loss of a whole site, so it counts against none of its devices.
         """
-        is_counted: npt.NDArray[np.bool_] = rows["is_outlying"] & (records["loss"] > limits[site_indexes])
+        is_counted: npt.NDArray[np.bool_] = rows["is_outlying"] & (records["loss"] > step_limits)
         is_counted &= is_uploaded(records)
         outliers = np.ones(np.count_nonzero(is_counted), SUSPECT_DTYPE)
         outliers["device_key"] = records["device_key"][is_counted]
@@ -258,38 +260,6 @@ class TrainingStatistics:
         counted_ids = device_ids[is_counted[rows["is_outlying"]]].tolist()
         self.outliers.add_steps(records["device_key"], outliers, counted_ids)
         return is_counted
-
-    def _add_trimmed_tokens(
-        self, token_counts: _Floats, loss_sums: _Floats, site_token_counts: _Floats
-    ) -> None:
-        """Only tokens since the start of a rise can refute it, and they decay with the whole site's."""
-        unseen, trimmed = self.sites["unseen"], self.sites["trimmed"]
-        best_losses = self.sites["best_unseen_loss"]
-        has_risen = ((best_losses > 0) & (compute_means(unseen) > _MIN_RISE_RATIO * best_losses))[:, None]
-        rise_decays = _compute_decays(unseen, site_token_counts)[:, None] * has_risen
-        trimmed["token_count"] += token_counts
-        decays = _compute_decays(trimmed, token_counts)
-        for name, values in (("weight", token_counts), ("loss_sum", loss_sums)):
-            trimmed[name] = trimmed[name] * decays + values
-            trimmed[f"rise_{name}"] = trimmed[f"rise_{name}"] * rise_decays + values
-        trimmed["best_loss"] = np.where(
-            has_risen, trimmed["best_loss"], _lower_best_losses(trimmed, trimmed["best_loss"])
-        )
-
-    def _restart_outlier_scores(self) -> None:
-        """Name no site while the model learns its text. The loss of wrong labels soon stops falling."""
-        scores, baselines = self.sites["outlier_score"], self.sites["outlier_baseline"]
-        losses = compute_means(self.sites["training"])
-        is_noisy = self.sites["training"]["token_count"] < _MIN_WINDOW_TOKENS
-        np.copyto(baselines, losses, where=(scores == 0) | is_noisy)
-        has_progress = (scores < SITE_WARNING_SCORE_THRESHOLD) & (losses < baselines - _MIN_PROGRESS_NATS)
-        scores[has_progress], baselines[has_progress] = 0, losses[has_progress]
-
-    def _update_baselines(self) -> None:
-        sites = self.sites
-        is_due = (sites["initial_loss"] == 0) & (sites["training"]["token_count"] >= _INITIAL_TOKENS)
-        np.copyto(sites["initial_loss"], compute_means(sites["training"]), where=is_due)
-        sites["best_unseen_loss"] = _lower_best_losses(sites["unseen"], sites["best_unseen_loss"])
 
     def _add_samples(self, records: StepRecords, rows: npt.NDArray[np.void]) -> None:
         indexes = np.flatnonzero(~np.isnan(rows["linearized_scalar"]) & is_uploaded(records))
@@ -305,20 +275,60 @@ def compute_means(means: npt.NDArray[np.void], field: str = "loss_sum") -> _Floa
     return np.asarray(means[field] / np.maximum(means["weight"], 1))
 
 
-def compute_trimmed_losses(site_row: np.void) -> tuple[float, float] | None:
-    """Return the first-pass loss and its baseline, without the group of devices that explains a rise best.
+def compute_trimmed_losses(sites: npt.NDArray[np.void]) -> tuple[_Floats, _Floats]:
+    """Return each first-pass loss and its baseline, without the group of devices that explains a rise best.
 
     The baseline is at most the site's, since the devices that had the best loss may have been others.
-    Returns None if the tokens during the rise, or before it, are too few.
+    It is 0 if the tokens during the rise, or before it, are too few.
     """
-    rows = site_row["trimmed"][["rise_loss_sum", "rise_weight", "best_loss"]].tolist()
-    candidates = [
-        (loss_sum / weight, baseline)
-        for loss_sum, weight, best_loss in rows
-        if weight >= _MIN_REFERENCE_TOKENS
-        and (baseline := min(best_loss, float(site_row["best_unseen_loss"])))
-    ]
-    return min(candidates, key=lambda losses: losses[0] / losses[1], default=None)
+    trimmed = sites["trimmed"]
+    baselines = np.minimum(trimmed["best_loss"], sites["best_unseen_loss"][:, None])
+    baselines *= trimmed["rise_weight"] >= _MIN_REFERENCE_TOKENS
+    losses = trimmed["rise_loss_sum"] / np.maximum(trimmed["rise_weight"], 1)
+    ratios = np.divide(losses, baselines, out=np.full(losses.shape, np.inf), where=baselines != 0)
+    indexes = np.arange(len(sites)), ratios.argmin(1)
+    return losses[indexes], baselines[indexes]
+
+
+def _compute_outlier_limits(sites: npt.NDArray[np.void]) -> _Floats:
+    """Return, for each row of sites, the loss above which a step is far from its ordinary steps."""
+    reference = sites["reference"]
+    has_reference = reference["token_count"] >= _MIN_REFERENCE_TOKENS
+    return np.where(has_reference, compute_means(reference) + _OUTLIER_MARGIN_NATS, np.inf)
+
+
+def _add_trimmed_tokens(
+    sites: npt.NDArray[np.void], token_counts: _Floats, loss_sums: _Floats, site_token_counts: _Floats
+) -> None:
+    """Only tokens since the start of a rise can refute it, and they decay with the whole site's."""
+    unseen, trimmed = sites["unseen"], sites["trimmed"]
+    best_losses = sites["best_unseen_loss"]
+    has_risen = ((best_losses > 0) & (compute_means(unseen) > _MIN_RISE_RATIO * best_losses))[:, None]
+    rise_decays = _compute_decays(unseen, site_token_counts)[:, None] * has_risen
+    trimmed["token_count"] += token_counts
+    decays = _compute_decays(trimmed, token_counts)
+    for name, values in (("weight", token_counts), ("loss_sum", loss_sums)):
+        trimmed[name] = trimmed[name] * decays + values
+        trimmed[f"rise_{name}"] = trimmed[f"rise_{name}"] * rise_decays + values
+    trimmed["best_loss"] = np.where(
+        has_risen, trimmed["best_loss"], _lower_best_losses(trimmed, trimmed["best_loss"])
+    )
+
+
+def _restart_outlier_scores(sites: npt.NDArray[np.void]) -> None:
+    """Name no site while the model learns its text. The loss of wrong labels soon stops falling."""
+    scores, baselines = sites["outlier_score"], sites["outlier_baseline"]
+    losses = compute_means(sites["training"])
+    is_noisy = sites["training"]["token_count"] < _MIN_WINDOW_TOKENS
+    np.copyto(baselines, losses, where=(scores == 0) | is_noisy)
+    has_progress = (scores < SITE_WARNING_SCORE_THRESHOLD) & (losses < baselines - _MIN_PROGRESS_NATS)
+    scores[has_progress], baselines[has_progress] = 0, losses[has_progress]
+
+
+def _update_baselines(sites: npt.NDArray[np.void]) -> None:
+    is_due = (sites["initial_loss"] == 0) & (sites["training"]["token_count"] >= _INITIAL_TOKENS)
+    np.copyto(sites["initial_loss"], compute_means(sites["training"]), where=is_due)
+    sites["best_unseen_loss"] = _lower_best_losses(sites["unseen"], sites["best_unseen_loss"])
 
 
 def _lower_best_losses(means: npt.NDArray[np.void], best_losses: _Floats) -> _Floats:

@@ -35,13 +35,13 @@ def build_health(
     heldout_curve: list[HeldoutPoint],
     unix_time: float,
 ) -> TrainingHealth:
-    pool_row = ledger.statistics.sites[POOL_INDEX]
+    [pool_fields] = build_site_fields(ledger.statistics.sites[[POOL_INDEX]], ledger.version, unix_time)
     last_point, heldout = loss_curve[-1] if loss_curve else None, heldout_curve[-1] if heldout_curve else None
     devices = _list_outlying_devices(ledger, unix_time)
     return TrainingHealth(
         loss=last_point.loss if last_point else None,
-        loss_age_seconds=_compute_age(pool_row["training"]["unix_time"], unix_time),
-        first_pass=_build_first_pass(pool_row, ledger.version, unix_time),
+        loss_age_seconds=pool_fields["loss_age_seconds"],
+        first_pass=pool_fields["first_pass"],
         heldout_loss=heldout.loss if heldout else None,
         heldout_accuracy=heldout.accuracy if heldout else None,
         heldout_age_seconds=_compute_age(heldout.unix_time, unix_time) if heldout else None,
@@ -56,17 +56,20 @@ def build_health(
     )
 
 
-def build_site_fields(row: np.void, version: int, unix_time: float) -> dict[str, Any]:
-    """Return the fields of `SiteStatus` that come from a row of `TrainingStatistics.sites`."""
-    return {
-        "acked_step_count": int(row["step_count"]),
-        "acked_token_count": int(row["token_count"]),
-        "recent_loss": _compute_mean(row["training"]),
-        "loss_age_seconds": _compute_age(row["training"]["unix_time"], unix_time),
-        "initial_loss": float(row["initial_loss"]) or None,
-        "first_pass": _build_first_pass(row, version, unix_time),
-        "is_outlying": bool(row["outlier_score"] >= SITE_WARNING_SCORE_THRESHOLD),
+def build_site_fields(sites: npt.NDArray[np.void], version: int, unix_time: float) -> list[dict[str, Any]]:
+    """Return the fields of `SiteStatus` that come from each row of `TrainingStatistics.sites`."""
+    columns = {
+        "acked_step_count": sites["step_count"].tolist(),
+        "acked_token_count": sites["token_count"].tolist(),
+        "recent_loss": _list_means(sites["training"]),
+        "loss_age_seconds": [
+            _compute_age(time, unix_time) for time in sites["training"]["unix_time"].tolist()
+        ],
+        "initial_loss": [loss or None for loss in sites["initial_loss"].tolist()],
+        "first_pass": _build_first_passes(sites, version, unix_time),
+        "is_outlying": (sites["outlier_score"] >= SITE_WARNING_SCORE_THRESHOLD).tolist(),
     }
+    return [dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)]
 
 
 def compute_agreement(samples: npt.NDArray[np.void]) -> float | None:
@@ -93,22 +96,30 @@ def _rank_samples(samples: npt.NDArray[np.void]) -> list[npt.NDArray[np.intp]]:
     return [np.sort(samples[name]).searchsorted(samples[name]) for name in ("scalar", "linearized_scalar")]
 
 
-def _build_first_pass(row: np.void, version: int, unix_time: float) -> FirstPassMetrics | None:
-    unseen = row["unseen"]
-    if not unseen["token_count"]:
-        return None
-    trimmed_loss, trimmed_best_loss = compute_trimmed_losses(row) or (None, None)
-    return FirstPassMetrics(
-        loss=float(unseen["loss_sum"] / unseen["weight"]),
-        accuracy=float(100 * unseen["correct_sum"] / unseen["weight"]),
-        token_count=int(unseen["token_count"]),
-        trimmed_loss=trimmed_loss,
-        trimmed_best_loss=trimmed_best_loss,
-        best_loss=float(row["best_unseen_loss"]) or None,
-        repeated_loss=_compute_mean(row["repeated"]),
-        age_seconds=_compute_age(unseen["unix_time"], unix_time) or 0.0,
-        age_versions=version - 1 - int(unseen["version"]),
-    )
+def _build_first_passes(
+    sites: npt.NDArray[np.void], version: int, unix_time: float
+) -> list[FirstPassMetrics | None]:
+    columns = (sites["unseen"], sites["best_unseen_loss"], *compute_trimmed_losses(sites))
+    rows = zip(*(column.tolist() for column in columns), _list_means(sites["repeated"]), strict=True)
+    results: list[FirstPassMetrics | None] = []
+    for unseen, best_loss, trimmed_loss, trimmed_best_loss, repeated_loss in rows:
+        token_count, weight, loss_sum, correct_sum, scored_version, scored_time = unseen
+        results.append(
+            FirstPassMetrics(
+                loss=loss_sum / weight,
+                accuracy=100 * correct_sum / weight,
+                token_count=int(token_count),
+                trimmed_loss=trimmed_loss if trimmed_best_loss else None,
+                trimmed_best_loss=trimmed_best_loss or None,
+                best_loss=best_loss or None,
+                repeated_loss=repeated_loss,
+                age_seconds=_compute_age(scored_time, unix_time) or 0.0,
+                age_versions=version - 1 - scored_version,
+            )
+            if token_count
+            else None
+        )
+    return results
 
 
 def _list_outlying_devices(ledger: Ledger, unix_time: float) -> list[OutlyingDevice]:
@@ -140,8 +151,9 @@ def _compute_learning_rate(ledger: Ledger, settings: TrainingSettings) -> float 
     return settings.learning_rate * compute_learning_rate_factor(progress, settings)
 
 
-def _compute_mean(mean: np.void) -> float | None:
-    return float(mean["loss_sum"] / mean["weight"]) if mean["token_count"] else None
+def _list_means(means: npt.NDArray[np.void]) -> list[float | None]:
+    rows = means[["token_count", "weight", "loss_sum"]].tolist()
+    return [loss_sum / weight if token_count else None for token_count, weight, loss_sum in rows]
 
 
 def _compute_age(event_time: float, unix_time: float) -> float | None:

@@ -241,7 +241,7 @@ class StatusCollector:
         weights = self._site_shares.compute_shares(ledger.statistics) or steps.count_steps()
         rate_per_weight = steps_per_second / (sum(weights.values()) or 1)
         # The thread gets copies, because rounds change the ledger meanwhile.
-        rows = dict(zip(ledger.statistics.site_indexes, ledger.statistics.sites[1:].copy(), strict=True))
+        statistics = ledger.statistics.copy()
         version, limits = ledger.version, ledger.control.site_steps_per_second
         stored_counts = self._registry.get_refusal_counts()
         unstored_counts = dict(self.reporter.statistics.site_refusals.unstored_counts)
@@ -249,7 +249,9 @@ class StatusCollector:
         def build_sites() -> list[SiteStatus]:
             refusal_reports = {report.member_id: report.site_refusals for report in reports}
             refusal_counts = sum_refusals(refusal_reports, stored_counts, unstored_counts)
-            distributions, unix_time = steps.build_distributions(), time.time()
+            distributions = steps.build_distributions()
+            site_fields = build_site_fields(statistics.sites[1:], version, time.time())
+            fields = dict(zip(statistics.site_indexes, site_fields, strict=True))
             return [
                 SiteStatus(
                     site=site,
@@ -259,9 +261,9 @@ class StatusCollector:
                         steps_per_second=rate_per_weight * weights.get(site, 0),
                         **distributions.get(site, _NO_STEPS),
                     ),
-                    **(build_site_fields(rows[site], version, unix_time) if site in rows else {}),
+                    **fields.get(site, {}),
                 )
-                for site in sorted({*rows, *distributions, *refusal_counts, *limits})
+                for site in sorted({*fields, *distributions, *refusal_counts, *limits})
             ]
 
         return await asyncio.to_thread(build_sites)
@@ -307,7 +309,7 @@ def _remove_totals(status: PoolStatus) -> PoolStatus:
 def _merge_reports(reports: Sequence[ServerReport]) -> tuple[Window, dict[str, Distribution]]:
     """Return the sum of the windows, and the distributions over all its sites."""
     window = merge_windows([report.window for report in reports])
-    return window, merge_histograms([window.steps], site="").build_distributions().get("", _NO_STEPS)
+    return window, merge_histograms([window.steps], lambda site: "").build_distributions().get("", _NO_STEPS)
 
 
 def _sum_counters(counters: Sequence[RequestCounters]) -> RequestCounters:

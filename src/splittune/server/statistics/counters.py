@@ -49,7 +49,7 @@ class Window(msgspec.Struct, kw_only=True):
 
 
 def merge_windows(windows: Sequence[Window]) -> Window:
-    merged = Window(steps=merge_histograms([window.steps for window in windows]))
+    merged = Window(steps=_merge_busiest_sites([window.steps for window in windows]))
     for window in windows:
         merged.refusal_counts = dict(Counter(merged.refusal_counts) + Counter(window.refusal_counts))
         merged.round_count += window.round_count
@@ -62,6 +62,18 @@ def merge_windows(windows: Sequence[Window]) -> Window:
             merged.max_event_loop_lag_seconds, window.max_event_loop_lag_seconds
         )
     return merged
+
+
+def _merge_busiest_sites(parts: Sequence[StepHistograms]) -> StepHistograms:
+    """Each server has labels for other sites, so their union would grow with the pool."""
+    if len({site for part in parts for site in part.sites} - {OTHER_SITES}) <= _MAX_SITE_COUNT:
+        return merge_histograms(parts)
+    counts = Counter[str]()
+    for part in parts:
+        counts.update(part.count_steps())
+    del counts[OTHER_SITES]
+    sites = dict(counts.most_common(_MAX_SITE_COUNT))
+    return merge_histograms(parts, lambda site: site if site in sites else OTHER_SITES)
 
 
 def compute_stalled_seconds(request_periods: Iterable[tuple[float, float]], timeout_seconds: float) -> float:

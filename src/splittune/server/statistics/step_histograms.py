@@ -1,6 +1,6 @@
 """Sparse histograms of acked steps for every site at once, which servers exchange and merge."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -94,14 +94,14 @@ def build_histograms(sites: Sequence[str], values: npt.NDArray[np.float64]) -> S
     return _combine_entries(list(site_indexes), keys, None, row_indexes, rows)
 
 
-def merge_histograms(parts: Sequence[StepHistograms], *, site: str | None = None) -> StepHistograms:
-    """Add up at least one part. If site is given, all steps count for it."""
+def merge_histograms(
+    parts: Sequence[StepHistograms], get_label: Callable[[str], str] = str
+) -> StepHistograms:
+    """Add up at least one part. A site's steps count for the site get_label(site)."""
     site_indexes: dict[str, int] = {}
     keys, counts, row_indexes = [], [], []
     for part in parts:
-        row_indexes.append(
-            _index_rows(part.sites if site is None else [site] * len(part.sites), site_indexes)
-        )
+        row_indexes.append(_index_rows(list(map(get_label, part.sites)), site_indexes))
         cells = np.frombuffer(part.cells, _CELL_DTYPE)
         key_offsets = (row_indexes[-1] - np.arange(len(row_indexes[-1]))) * _BUCKET_COUNT
         keys.append(cells["key"] + key_offsets.take(cells["key"] // _BUCKET_COUNT))

@@ -12,6 +12,7 @@ const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 const getElement = (id) => document.getElementById(id);
 const formatTime = () => new Date().toLocaleTimeString();
 let serverUrls = []; // From the last status.
+let lastStatus = null;
 let lookup = null; // The latest look-up: {deviceId, isPending}.
 
 class UnauthorizedError extends Error {}
@@ -36,14 +37,17 @@ function renderPanel(element, children) {
   if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
 }
 
+function renderPanels(ids) {
+  for (const id of ids) renderPanel(getElement(id), PANEL_BUILDERS[id](lastStatus, getElement(id).clientWidth));
+}
+
 function renderStatus(status) {
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("outdated");
   getElement("error").replaceChildren();
   getElement("outliers-section").hidden = !status.health.outlying_device_count;
-  for (const [id, buildChildren] of Object.entries(PANEL_BUILDERS)) {
-    renderPanel(getElement(id), buildChildren(status, getElement(id).clientWidth));
-  }
+  lastStatus = status;
+  renderPanels(Object.keys(PANEL_BUILDERS));
   serverUrls = status.servers.filter(({ figures }) => figures).map(({ url }) => url);
   getElement("updated").textContent = `Updated ${formatTime()}`;
 }
@@ -134,6 +138,7 @@ async function refreshDevice() {
 
 getElement("credential").addEventListener("change", signIn);
 getElement("sign-out").addEventListener("click", signOut);
+getElement("site-filter").addEventListener("input", () => renderPanels(["quality", "sites"]));
 getElement("lookup").addEventListener("submit", lookUpDevice);
 getElement("error").textContent = sessionStorage.getItem(SIGN_OUT_CAUSE_KEY);
 sessionStorage.removeItem(SIGN_OUT_CAUSE_KEY);

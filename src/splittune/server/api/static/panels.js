@@ -28,6 +28,7 @@ const STATE_CLASSES = {
 };
 const OLD_VERSION_COUNT = 100;
 const IDLE_SECONDS = 120;
+const MAX_SITE_ROW_COUNT = 100; // A browser takes seconds to lay out thousands of rows.
 const UNKNOWN_TEXT = "Unknown until a reachable server has the latest version";
 const ZERO_REFUSAL_COUNTS = { overloaded: 0, rate_limited: 0, stale: 0, unavailable: 0, paused: 0, finished: 0 };
 
@@ -206,9 +207,21 @@ function buildOutliers({ health }) {
   return [table, createElement("p", "caption", omittedCount ? `and ${formatNumber(omittedCount)} more` : "")];
 }
 
+/** Shows the sites that match the filter. Of too many, it prefers outlying ones, limited ones, and then the busiest. */
+function createSiteTable(sites, columns) {
+  const filterText = document.getElementById("site-filter").value.trim().normalize().toLowerCase();
+  const matches = sites.filter(({ site }) => site.toLowerCase().includes(filterText));
+  const getPriority = (site) => 4 * (site.site.toLowerCase() === filterText) + 2 * site.is_outlying + (site.limit_steps_per_second != null);
+  const ranked = matches.toSorted((a, b) => getPriority(b) - getPriority(a) || b.acked_step_count - a.acked_step_count);
+  const shown = new Set(ranked.slice(0, MAX_SITE_ROW_COUNT));
+  const table = createTable(matches.filter((site) => shown.has(site)), columns);
+  if (shown.size === sites.length) return [table];
+  return [table, createElement("p", "caption", `${formatNumber(shown.size)} of ${formatNumber(sites.length)} sites; the filter finds the others`)];
+}
+
 function buildQuality({ sites }) {
   if (sites.length === 0) return [createPlaceholder("No steps yet")];
-  const table = createTable(sites, {
+  return createSiteTable(sites, {
     Site: ({ site, is_outlying }) =>
       createElement("span", "", site || "(no site)", ...(is_outlying ? [" ", createBadge("outlying")] : [])),
     "First-pass accuracy": ({ first_pass }) => formatPercent(first_pass?.accuracy),
@@ -221,7 +234,6 @@ function buildQuality({ sites }) {
     "Last step": (site) => formatAge(site.loss_age_seconds),
     Tokens: (site) => formatNumber(site.acked_token_count),
   });
-  return [table];
 }
 
 function formatLossChange({ initial_loss: initialLoss, first_pass: firstPass }) {
@@ -232,7 +244,7 @@ function formatLossChange({ initial_loss: initialLoss, first_pass: firstPass }) 
 
 function buildSites({ sites }) {
   if (sites.length === 0) return [createPlaceholder("No requests yet")];
-  const table = createTable(sites, {
+  return createSiteTable(sites, {
     Site: ({ site }) => site || "(no site)",
     "Limit (steps/s)": ({ limit_steps_per_second: limit }) => (limit === 0 ? createBadge("paused") : (limit ?? "–")),
     "Steps/s": ({ recent }) => formatNumber(recent.steps_per_second, 1),
@@ -243,7 +255,6 @@ function buildSites({ sites }) {
     "Staleness p99": ({ recent }) => formatStatistic(recent.staleness_versions, "p99"),
     "Staleness max": ({ recent }) => formatStatistic(recent.staleness_versions, "max"),
   });
-  return [table];
 }
 
 function buildCheckpoints({ checkpoints, step_count: stepCount }) {
