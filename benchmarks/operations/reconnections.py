@@ -2,8 +2,8 @@
 
     python -m benchmarks.operations.reconnections --servers 6 --reconnecting-devices 8000 --load-generator
 
-Each new connection requests the job, reads its history and calls `begin` once, as a replaced device does, and
-obeys refusals. These clients stand in for other machines, so they run at a low priority.
+Each new connection sends --requests in turn. It obeys refusals, but does not repeat a `begin` or use its
+grant. These clients stand in for other machines, so they run at a low priority.
 """
 
 import argparse
@@ -30,10 +30,13 @@ from splittune.protocol.identifiers import EMPTY_CHAIN_HASH
 from splittune.protocol.messages import BeginRequest, HistoryRequest, Refusal, Rejection
 from tests.support.raw_devices import Reply
 
+REQUEST_NAMES = "job", "history", "begin"
 START_SECONDS, DURATION_SECONDS = 5.0, 30.0
 
 
-def run_devices(job_path: Path, urls: list[str], indexes: range, start_time: float) -> list[list[tuple]]:
+def run_devices(
+    names: list[str], job_path: Path, urls: list[str], indexes: range, start_time: float
+) -> list[list[tuple]]:
     """Return the seconds until the last answer, and the number of refusals, by device and request."""
 
     async def reconnect_device(index: int) -> list[tuple]:
@@ -44,12 +47,14 @@ def run_devices(job_path: Path, urls: list[str], indexes: range, start_time: flo
             "device_id": credential.id,
         }
         requests = {
-            "GET /v1/job": None,
-            "POST /v1/history": HistoryRequest(job_id=settings.job_id, after_sequence=0),
-            "POST /v1/begin": BeginRequest(sequence=1, chain_hash=EMPTY_CHAIN_HASH, **identity),
+            "job": None,
+            "history": HistoryRequest(job_id=settings.job_id, after_sequence=0),
+            "begin": BeginRequest(sequence=1, chain_hash=EMPTY_CHAIN_HASH, **identity),
         }
         await asyncio.sleep(start_time + random.random() - time.monotonic())
-        for line, message in requests.items():
+        for name in names:
+            message = requests[name]
+            line = f"{'POST' if message else 'GET'} /v1/{name}"
             body = msgspec.msgpack.encode(message) if message else b""
             head = f"{line} HTTP/1.1\r\nHost: pool\r\nAuthorization: {credential.authorization}\r\n"
             for refusal_count in itertools.count():
@@ -87,6 +92,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add_load_arguments(parser)
     parser.add_argument("--reconnecting-devices", type=int, default=8_000)
+    parser.add_argument("--requests", nargs="+", choices=REQUEST_NAMES, default=REQUEST_NAMES[:2])
     parser.set_defaults(servers=6, devices=300)
     arguments, worker_count = parser.parse_args(), len(os.sched_getaffinity(0))
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -94,7 +100,7 @@ def main() -> None:
         epoch, start_time = run.client.get_status().epoch, time.monotonic() + START_SECONDS
         indexes = range(arguments.reconnecting_devices)
         shards = [
-            (run.pool.job.path, run.pool.urls, indexes[index::worker_count], start_time)
+            (arguments.requests, run.pool.job.path, run.pool.urls, indexes[index::worker_count], start_time)
             for index in range(worker_count)
         ]
         seconds, refusal_counts = np.concatenate(workers.starmap(run_devices, shards, 1)).T
@@ -102,7 +108,7 @@ def main() -> None:
     lag_seconds = max(server.figures.max_event_loop_lag_seconds for server in status.servers)
     print("connected devices:", format_stage(stage := summary["stages"][0]), stage["refusal_counts"])
     print(f"new epochs: {status.epoch - epoch}; longest stall: {lag_seconds:.2f} s")
-    for name, times, counts in zip(("job", "history", "begin"), seconds, refusal_counts, strict=True):
+    for name, times, counts in zip(arguments.requests, seconds, refusal_counts, strict=True):
         print(
             f"{name}: median {np.median(times):.1f} s, last {times.max():.1f} s, {counts.sum():,.0f} refusals"
         )

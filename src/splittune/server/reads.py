@@ -83,10 +83,14 @@ class PoolReader:
         )
         return steps.records, cursor
 
-    async def read_history(
+    async def read_history(self, device_key: int, after_sequence: int, cursor: int | None) -> HistoryPage:
+        await self._member.wait_until_current()
+        return await self.read_applied_history(device_key, after_sequence, cursor)
+
+    async def read_applied_history(
         self, device_key: int, after_sequence: int, cursor: int | None, *, includes_note_keys: bool = False
     ) -> HistoryPage:
-        await self._member.wait_until_current()
+        """Like `read_history`, for a caller that has just awaited `Member.wait_until_current`."""
         # Nothing is awaited between here and the history's own lookup, so both read one session.
         [session] = self._member.ledger.get_sessions(np.array([device_key], np.uint64))
         steps, next_cursor = await self._member.history.read_device_steps(

@@ -1,7 +1,8 @@
 """The device API's infrequent requests (see `protocol.messages`). The front end has limited their rate."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -38,7 +39,8 @@ from splittune.server.services import Services
 
 _DeviceHandler = Callable[[web.Request, Caller], Awaitable[web.StreamResponse]]
 _MAX_CONCURRENT_HISTORY_READS = 16
-_ACCESS_CHECK_INTERVAL_SECONDS = 0.1  # Limits the reads of etcd while many devices start.
+_HISTORY_SLOT_TIMEOUT_SECONDS = 1.0
+_ACCESS_CHECK_INTERVAL_SECONDS = 0.05  # Limits the reads of etcd while many devices start.
 _HISTORY_ACKS_PER_SECOND = 25_000  # Shared by all readers; about a tenth of the event loop.
 
 
@@ -50,6 +52,7 @@ class DeviceApi:
         self._bundle_files = {path.name: CheckedFile(path) for path in paths}
         self._validator = PayloadValidator(services.settings)
         self._history_readers: set[int] = set()
+        self._history_slots = asyncio.Semaphore(_MAX_CONCURRENT_HISTORY_READS)
         self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
 
     def build_routes(self) -> list[web.RouteDef]:
@@ -120,18 +123,18 @@ class DeviceApi:
             raise InvalidInputError(f"after_sequence={message.after_sequence} must be at least 0")
         if caller.device_key in self._history_readers:
             raise build_refusal(RefusalCause.RATE_LIMITED, 1.0)
-        if len(self._history_readers) >= _MAX_CONCURRENT_HISTORY_READS:
-            raise build_refusal(RefusalCause.OVERLOADED, 1.0)
         self._history_readers.add(caller.device_key)
         try:
-            reader = self._services.reader
-            page = await reader.read_history(
-                caller.device_key,
-                message.after_sequence,
-                message.cursor,
-                includes_note_keys=message.includes_note_keys,
-            )
-            await asyncio.sleep(len(page.acks) * len(self._history_readers) / _HISTORY_ACKS_PER_SECOND)
+            await self._current_ledger.wait_for_call()
+            async with self._take_history_slot():
+                page = await self._services.reader.read_applied_history(
+                    caller.device_key,
+                    message.after_sequence,
+                    message.cursor,
+                    includes_note_keys=message.includes_note_keys,
+                )
+                reader_count = min(len(self._history_readers), _MAX_CONCURRENT_HISTORY_READS)
+                await asyncio.sleep(len(page.acks) * reader_count / _HISTORY_ACKS_PER_SECOND)
         finally:
             self._history_readers.remove(caller.device_key)
         await self._services.steps.check_access(caller)  # The read has made the ledger current.
@@ -139,6 +142,19 @@ class DeviceApi:
             note_secret = self._services.secrets.signer.derive_note_secret(caller.device_id)
             page = msgspec.structs.replace(page, note_secret=note_secret)
         return encode_response(page)
+
+    @contextlib.asynccontextmanager
+    async def _take_history_slot(self) -> AsyncIterator[None]:
+        """Most reads are short, and a refusal costs the device a new connection."""
+        try:
+            async with asyncio.timeout(_HISTORY_SLOT_TIMEOUT_SECONDS):
+                await self._history_slots.acquire()
+        except TimeoutError:
+            raise build_refusal(RefusalCause.OVERLOADED, 1.0) from None
+        try:
+            yield
+        finally:
+            self._history_slots.release()
 
     async def _predict_token(self, request: web.Request, caller: Caller) -> web.Response:
         message = decode_message(
