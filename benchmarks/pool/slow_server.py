@@ -4,7 +4,8 @@
 
 Each server is pinned to --threads cores, and the fleet to the remaining ones. `hog` runs a busy process on
 half of the last server's cores. `stop:A:B` stops that server for A ms of every B ms. Each disturbance gets
-a new pool and lasts for the measured time. Prints one JSON row for each.
+a new pool and lasts for the measured time. Prints one JSON row for each. With a --rate above the capacity,
+`none` measures an overload.
 """
 
 import argparse
@@ -14,12 +15,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.emulation.pool.processes import ProcessGroup
 from splittune.job.settings import JobDirectory
 from splittune.protocol.control import SetTokenBudget
+from splittune.protocol.events import AckEvent, RefusalEvent, StartEvent, TimeoutEvent, read_events
 
 _FLEET_START_SECONDS = 12.0
 _WARMUP_SECONDS = 12.0
@@ -39,6 +42,31 @@ def disturb_server(pool: LocalPool, disturbance: str, end_time: float) -> None:
             pool.resume_server(-1)
             time.sleep(period_seconds - stop_seconds)
         time.sleep(max(0.0, end_time - time.time()))
+
+
+def summarize_requests(history_directory: Path, end_time: float) -> dict[str, object]:
+    """Describe the requests from the start of the load, which includes the warm-up."""
+    failure_counts, site_ack_counts, site_device_counts = Counter[str](), Counter[str](), Counter[str]()
+    upload_seconds, move_count = [], 0
+    for path in history_directory.glob("*.jsonl"):
+        site = url = ""
+        for event in read_events(path):
+            if isinstance(event, StartEvent):
+                site_device_counts[site := event.site] += 1
+            elif isinstance(event, AckEvent) and event.time < end_time:
+                upload_seconds.append(event.time - event.sent_time)
+                site_ack_counts[site] += 1
+                move_count, url = move_count + (url not in ("", event.url)), event.url
+            elif isinstance(event, RefusalEvent | TimeoutEvent) and event.time < end_time:
+                failure_counts[f"{event.request} {getattr(event, 'cause', 'timeout')}"] += 1
+    ack_count = len(upload_seconds)
+    min_site_acks = min(site_ack_counts[site] / count for site, count in site_device_counts.items())
+    return {
+        "uploads_within_2_seconds": round(sum(seconds <= 2 for seconds in upload_seconds) / ack_count, 4),
+        "moved_fraction": round(move_count / ack_count, 4),
+        "min_site_share": round(min_site_acks * site_device_counts.total() / ack_count, 2),
+        "failure_counts": failure_counts,
+    }
 
 
 def measure_disturbance(arguments: argparse.Namespace, disturbance: str) -> dict[str, object]:
@@ -74,15 +102,24 @@ def measure_disturbance(arguments: argparse.Namespace, disturbance: str) -> dict
         fleet = group.start_process(command, cores=cores, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         time.sleep(start_time + _WARMUP_SECONDS - time.time())
         first_version = client.get_version().version
-        disturb_server(pool, disturbance, start_time + _WARMUP_SECONDS + arguments.duration_seconds)
+        end_time = start_time + _WARMUP_SECONDS + arguments.duration_seconds
+        disturb_server(pool, disturbance, end_time)
         round_count = client.get_version().version - first_version
         [stage] = json.loads(fleet.communicate()[0])["stages"]
+        requests = summarize_requests(Path(directory, "history"), end_time)
         warnings = [line for line in pool.servers[-1].log_path.read_text().splitlines() if "WARNING" in line]
-    names = ("steps_per_second", "on_time_fraction", "ack_p50_seconds", "ack_p99_seconds")
+    names = (
+        "steps_per_second",
+        "on_time_fraction",
+        "worst_window_on_time_fraction",
+        "ack_p50_seconds",
+        "ack_p99_seconds",
+    )
     return {
         "disturbance": disturbance,
         **{name: stage[name] and round(stage[name], 3) for name in names},
         "period_seconds": round(arguments.duration_seconds / round_count, 3),
+        **requests,
         "warning_count": len(warnings),
     }
 

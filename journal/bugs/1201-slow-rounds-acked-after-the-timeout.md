@@ -1,4 +1,4 @@
-# Slow rounds acked queued steps after their timeout (partly open)
+# Slow rounds acked queued steps after their timeout
 
 **Found by.** The audit's `overload_pool`, beside other load.
 
@@ -26,5 +26,5 @@ their slowest acks took 3.6 to 5.0 s.
 **Cost.** Such a device has computed its step in vain. In the scheduling model, nothing changes with the usual commits of 0.18 s, except more refusals after
 a pause of 4 s. With commits of 1.2 to 4 s, the rate of an overloaded pool falls by up to a tenth.
 
-**Open.** A step in a round cannot be refused, since the round may commit it. It can also wait most of a round for its first take. So acks are still late once
-a round takes over about 3 s, and the audit can then fail. Refusing at the first take would stop such a pool. The test's slowest case is expected to fail.
+**Slower rounds.** A step in a round cannot be refused, since the round may commit it, so acks were still late once a round took over about 3 s.
+[1681](../1681-turns-under-overload.md) lets the grant's timeout follow the rounds.

@@ -65,8 +65,10 @@ class Measurements:
     round_step_counts: list[int] = field(default_factory=list)
     size_limited_round_count: int = 0
     refused_upload_count: int = 0
+    timeout_count: int = 0  # Of the acks that followed their grant's timeout.
     skipped_step_count: int = 0
     redirect_count: int = 0
+    unreachable_redirect_count: int = 0
     begin_count: int = 0
 
     @property
@@ -114,6 +116,7 @@ class Device:
     connected_url: str | None = None
     sequence: int = 1
     ticket_version: int = 0
+    ack_timeout_seconds: float = 0.0
     unavailable_count: int = 0  # Refusals with that cause since the last accepted request.
     step_numbers: tuple[float, float] = (-math.inf, -math.inf)  # Of its last two steps.
 
@@ -247,7 +250,9 @@ class SchedulingSimulation:
         if device.is_flooding:
             device.url = self._rng.choice(list(self.servers))
         elif cause is RefusalCause.UNAVAILABLE:  # A device repeats the same request on another server.
-            other_urls = [url for url in self.servers if url != device.url]
+            other_urls = [
+                url for url in self.servers if url != device.url and url not in self.unreachable_urls
+            ]
             device.url = self._rng.choice(other_urls or [device.url])
             device.unavailable_count += 1
             handle_request = refused_handler
@@ -302,7 +307,9 @@ class SchedulingSimulation:
 
     def _use_grant(self, device, url, delay_seconds):
         device.ticket_version = self._version
+        device.ack_timeout_seconds = self.servers[device.url].scheduler.ack_timeout_seconds
         self.measurements.redirect_count += url is not None
+        self.measurements.unreachable_redirect_count += url in self.unreachable_urls
         if url is not None and url not in self.unreachable_urls:
             device.url = url
         delay_seconds += self._rng.uniform(*self._conditions.device_seconds)
@@ -442,6 +449,7 @@ class SchedulingSimulation:
         self.measurements.ack_counts[device.key] += 1
         self.measurements.latencies.append(self.now - device.due_time)
         self.measurements.upload_latencies.append(self.now - step.times.received)
+        self.measurements.timeout_count += self.now - step.times.received > device.ack_timeout_seconds
         if device.has_fixed_schedule:
             interval_count = max(1, int((self.now - device.due_time) / device.interval_seconds))
             self.measurements.skipped_step_count += interval_count - 1

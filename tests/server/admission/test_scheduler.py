@@ -134,7 +134,7 @@ def test_refusals_end_with_the_overload():
     assert simulation.run_for(15).refusal_counts[RefusalCause.OVERLOADED]
     for device in devices:
         device.is_active = False
-    simulation.run_for(10)
+    simulation.run_for(20)  # The last slots are due.
     result = simulation.run_for(10)
     assert not result.refusal_counts
     assert result.on_time_fraction == 1
@@ -143,8 +143,13 @@ def test_refusals_end_with_the_overload():
 def test_devices_of_a_failed_server_spread_by_speed():
     simulation = start_simulation(0.5)
     simulation.remove_servers(["1"])
-    assert not simulation.run_for(10).refusal_counts
+    result = simulation.run_for(10)
+    assert not result.refusal_counts[RefusalCause.OVERLOADED]
+    assert result.refusal_counts.total() < 0.03 * len(
+        result.latencies
+    )  # These steps move to the other server.
     result = simulation.run_for(20)
+    assert not result.refusal_counts
     assert result.busy_seconds["0"] == pytest.approx(result.busy_seconds["2"], rel=0.15)
 
 
@@ -164,7 +169,7 @@ def test_server_that_devices_cannot_reach_is_only_probed():
     simulation.add_devices(0.4 * CAPACITY * INTERVAL_SECONDS, urls=["0", "1"])
     simulation.unreachable_urls.add("2")
     simulation.run_for(10)
-    assert 1 <= simulation.run_for(30).redirect_count <= 6
+    assert 1 <= simulation.run_for(30).unreachable_redirect_count <= 6
     simulation.unreachable_urls.clear()
     simulation.run_for(20)
     result = simulation.run_for(10)
@@ -376,7 +381,9 @@ def test_one_slow_server_makes_no_other_refuse_steps():
     simulation.add_devices(1_150 * INTERVAL_SECONDS)
     simulation.run_for(15)
     simulation.servers["0"].steps_per_second /= 2
-    assert simulation.run_for(12).refusal_counts.total() < 50
+    result = simulation.run_for(12)
+    assert not result.refusal_counts[RefusalCause.OVERLOADED]
+    assert result.on_time_fraction >= 0.98
     assert simulation.run_for(10).on_time_fraction >= 0.99
 
 
@@ -387,3 +394,69 @@ def test_pacing_is_suspended_while_devices_fail_over():
     assert max(simulation.run_for(8).upload_latencies) < 0.6
     simulation.run_for(2)
     assert len(simulation.run_for(10).round_step_counts) < 15
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_server_with_a_third_of_its_speed_sheds_its_steps_before_they_are_late(seed):
+    simulation = SchedulingSimulation(
+        [150.0, 200.0, 250.0] * 8, Conditions(pause_interval_seconds=1e9), seed=seed
+    )
+    simulation.warm_up_servers()
+    simulation.add_devices(2 / 3 * 4_400 * INTERVAL_SECONDS, has_fixed_schedule=True)
+    simulation.run_for(8)
+    simulation.servers["1"].steps_per_second /= 3
+
+    result = simulation.run_for(10)
+
+    assert result.on_time_fraction >= 0.99
+    assert not result.refusal_counts[RefusalCause.OVERLOADED]
+
+
+def test_excess_of_a_server_moves_once():
+    simulation = SchedulingSimulation([300.0, 300.0], Conditions(pause_interval_seconds=1e9, speed_drift=0))
+    simulation.warm_up_servers()
+    simulation.add_devices(600, interval_seconds=4, urls=["0"])
+    simulation.add_devices(200, interval_seconds=4, urls=["1"])
+
+    result = simulation.run_for(40)
+
+    assert 150 < result.redirect_count <= 210  # Moving 200 devices balances the pool.
+
+
+def test_share_of_a_new_server_grows_gradually():
+    simulation = start_simulation(0.6, Conditions(pause_interval_seconds=1e9, speed_drift=0))
+    simulation.add_server(SPEEDS[1])
+
+    fractions = [
+        (result := simulation.run_for(4)).busy_seconds["3"] / result.busy_seconds["1"] for _ in range(4)
+    ]
+
+    assert fractions[0] < 0.5
+    assert fractions[-1] == pytest.approx(1, abs=0.2)
+
+
+def test_slow_server_behind_a_load_balancer_sends_uploads_back_to_it():
+    simulation = start_simulation(0.55, Conditions(pause_interval_seconds=1e9))
+    for server in simulation.servers.values():  # No grant names another server.
+        server.info = MemberInfo(member_id=server.url, incarnation="", peer_address="", url="balancer")
+        server.scheduler._router._own_url = "balancer"
+    simulation.servers["2"].steps_per_second /= 3
+    simulation.run_for(10)
+
+    result = simulation.run_for(20)
+
+    assert (result.redirect_count, result.refusal_counts[RefusalCause.OVERLOADED]) == (0, 0)
+    assert result.on_time_fraction > 0.97
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_sudden_threefold_overload_acks_the_accepted_steps_on_time(seed):
+    simulation = start_simulation(2 / 3, Conditions(begin_cost_tokens=1.0), seed, has_fixed_schedule=True)
+    simulation.add_devices((3 - 2 / 3) * CAPACITY * INTERVAL_SECONDS, has_fixed_schedule=True)
+
+    result = simulation.run_for(60)
+
+    assert np.quantile(result.upload_latencies, 0.99) < 2
+    assert result.steps_per_second >= 0.93 * CAPACITY
+    assert result.refused_upload_count == 0
+    assert result.begin_count < 1.3 * len(result.latencies)

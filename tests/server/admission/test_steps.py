@@ -1,6 +1,8 @@
 """Overload, redirects and the grant on the ack, on real servers."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,19 +44,27 @@ def test_overloaded_server_refuses_at_begin_and_enforces_the_retry_after(cold_po
     assert early_reply.retry_after_seconds < reply.retry_after_seconds
 
     device, grant = granted[0]
-    request = SubmitRequest(ticket=grant.ticket, payload=device.build_payload(), requests_next_grant=True)
-    assert device.apply_ack(device.send_message("/v1/submit", request)).next_grant is None
+    assert device.apply_ack(device.submit_step(grant.ticket)).sequence == 1
     device.connection.close()
 
 
 def test_server_with_all_the_demand_redirects_to_a_peer_that_accepts_its_ticket(pool, create_device):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not isinstance(grant := (device := create_device()).begin_step(), Grant) or not grant.upload_url:
-        device.connection.close()
-        assert time.monotonic() < deadline
+    def step_until_redirected(device):
+        while not (grant := device.obtain_grant()).upload_url:
+            assert time.monotonic() < deadline
+            if is_redirected.is_set():
+                return None
+            device.apply_ack(device.submit_step(grant.ticket))
+        is_redirected.set()
+        return device, grant
+
+    deadline, is_redirected = time.monotonic() + TIMEOUT_SECONDS, threading.Event()
+    with ThreadPoolExecutor(32) as executor:
+        results = list(executor.map(step_until_redirected, [create_device() for _ in range(32)]))
+    device, grant = next(filter(None, results))
     assert grant.upload_url in pool.urls[1:]
     device.connection.select_server(grant.upload_url)
-    assert device.apply_ack(device.submit_step(grant.ticket)).sequence == 1
+    assert device.apply_ack(device.submit_step(grant.ticket)).seed == grant.seed
 
 
 def test_steps_continue_on_the_grants_of_their_acks(device):

@@ -23,7 +23,7 @@ class DeviceAdmission(msgspec.Struct, kw_only=True, gc=False):
     reserved_sequence: int = 0  # The sequence that has a reservation for next_begin_time.
     diverted_sequence: int = 0  # The last sequence that was refused so that it waits on another server.
     next_begin_time: float = 0.0  # The end of the last retry-after.
-    is_suspension_candidate: bool = False  # Drawn at each ack; see `get_candidate_fraction`.
+    grant_credit: float = 0.0  # Each ack subtracts `get_withheld_fraction`, and omits the grant below 0.
     last_ack_time: float = -math.inf
 
 

@@ -1,9 +1,12 @@
 """Load measurement: this server's capacity, and the report that heartbeats carry to its peers."""
 
+import bisect
+import itertools
 import math
 import statistics
 import sys
 from collections import deque
+from dataclasses import dataclass
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -19,10 +22,10 @@ _FIXED_COST_TOKENS = 64
 _ASSUMED_ROUND_STEP_COUNT = 128
 _FIRST_ROUND_STEP_COUNT = 32
 _MIN_ROUND_STEP_COUNT = 8
-_SPEED_ROUND_COUNT = 5
+_SPEED_ROUND_COUNT = 3
+_SPEED_TOLERANCE = 1.1  # A round's speed varies by about this factor.
 # A few slow rounds must not lower the capacity: all servers would refuse steps, then run half-full rounds.
 _CAPACITY_ROUND_COUNT = 15
-_TRUNCATION_MARGIN = 1.5  # Every full round truncates a smaller excess; see `scheduler._TAKEN_FRACTION`.
 _STEP_SIZE_SAMPLE_COUNT = 1_000
 # The mean step size restarts from that of this many recent uploads, if the two differ by this factor.
 _RECENT_STEP_SIZE_SAMPLE_COUNT = 32
@@ -32,14 +35,30 @@ _Quantity = Annotated[float, msgspec.Meta(ge=0, le=1e15)]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 
 
-class LoadReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=2):
+@dataclass(slots=True)
+class DecayingCount:
+    time_constant_seconds: float
+    _count: float = 0.0
+    _update_time: float = 0.0
+
+    def get_count(self, now: float) -> float:
+        return self._count * math.exp((self._update_time - now) / self.time_constant_seconds)
+
+    def set_count(self, count: float, now: float) -> None:
+        self._count, self._update_time = count, now
+
+    def add_count(self, count: float, now: float) -> None:
+        self.set_count(self.get_count(now) + count, now)
+
+
+class LoadReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=3):
     """One server's load. The tag is the format version."""
 
-    steps_per_second: _Quantity  # The capacity; 0 while draining.
+    weight: _Quantity  # Its share of the work is proportional to this; 0 while draining.
     demand: _Quantity  # Exponentially decayed count of admitted steps.
-    waiting_step_count: _Quantity  # See `AdmissionController.count_waiting_steps`.
-    free_step_count: _Quantity  # How many redirected steps the server can take now.
-    is_overloaded: bool
+    queue_seconds: _Quantity  # See `AdmissionController.get_queue_seconds`.
+    refused_seconds: _Quantity  # The work of the refused steps that will return to it.
+    free_step_count: _Quantity  # How many steps may overflow to it now.
     upload_count: _Count  # Cumulative.
     site_grant_counts: dict[str, _Count] = {}  # Cumulative, for rate-limited sites.
     site_used_counts: dict[str, _Quantity] = {}  # See `SiteLimiter.reconcile_usage`.
@@ -51,8 +70,12 @@ class _Round(NamedTuple):
     ack_seconds: float  # From taking the steps to their acks.
     cycle_seconds: float  # Until the next round started, or could have.
     is_size_limited: bool
-    is_truncated: bool = False
+    is_saturated: bool = False  # The server had steps to compute during the whole cycle.
     mean_token_count: float = 0.0  # Over all servers.
+
+    @property
+    def tokens_per_second(self) -> float:
+        return (self.token_count + _FIXED_COST_TOKENS) / self.compute_seconds
 
 
 class CapacityEstimator:
@@ -64,7 +87,6 @@ class CapacityEstimator:
         self.max_round_tokens = sys.maxsize  # See `Engine.max_round_tokens`.
         self.tokens_per_second = 0.0  # While the compute threads work; 0 until measured.
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
-        self.max_admitted_tokens = sys.maxsize  # The rest of a take counts as queued, since it will return.
         self.server_count = 1
         self.generated_token_ratio = 0.0  # See `Rehearsal.token_ratio`.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
@@ -76,7 +98,7 @@ class CapacityEstimator:
         self._overhead_seconds = 0.0  # The part of round_ack_seconds in which this server does not compute.
         self._full_seconds = _COMPUTE_FRACTION * target_round_seconds  # Of computing round_token_budget.
         self._take_times: dict[int, float] = {}  # Of the open rounds, by scored version.
-        self._was_full = False
+        self._full_versions: deque[int] = deque(maxlen=MAX_OPEN_ROUND_COUNT + 1)  # They left steps queued.
 
     @property
     def steps_per_second(self) -> float:
@@ -103,8 +125,12 @@ class CapacityEstimator:
             self.mean_step_tokens = self._recent_step_tokens
             self._step_sample_count = _RECENT_STEP_SIZE_SAMPLE_COUNT
 
-    def record_take(self, scored_version: int, now: float, *, is_full: bool) -> None:
-        self._was_full = is_full
+    def record_backlog(self, scored_version: int) -> None:
+        """Observe that a round ended with steps in the queue."""
+        self._full_versions.append(scored_version)
+
+    def record_take(self, scored_version: int, now: float) -> None:
+        """Observe the start of a round."""
         self._take_times = {
             version: take_time
             for version, take_time in self._take_times.items()
@@ -116,10 +142,13 @@ class CapacityEstimator:
             return
         ack_seconds = sum(report.phase_seconds.values())
         compute_seconds = max(report.compute_seconds, 1e-6)
+        is_saturated = report.is_truncated or {report.version - 2, report.version - 1} <= {
+            *self._full_versions
+        }
         if self._take_times.keys() >= {report.version - 1, report.version}:  # The next round has started.
             cycle_seconds = self._take_times[report.version] - self._take_times[report.version - 1]
         else:
-            cycle_seconds = ack_seconds if self._was_full or report.is_size_limited else compute_seconds
+            cycle_seconds = ack_seconds if is_saturated or report.is_size_limited else compute_seconds
         self._add_round(
             _Round(
                 token_count=report.local_token_count,
@@ -127,7 +156,7 @@ class CapacityEstimator:
                 ack_seconds=ack_seconds,
                 cycle_seconds=max(cycle_seconds, 1e-6),
                 is_size_limited=report.is_size_limited,
-                is_truncated=report.is_truncated,
+                is_saturated=is_saturated,
                 mean_token_count=int(report.records["token_count"].sum()) / self.server_count,
             )
         )
@@ -145,7 +174,7 @@ class CapacityEstimator:
         self._overhead_seconds = statistics.median(
             max(0.0, sample.ack_seconds - sample.compute_seconds) for sample in recent_rounds
         )
-        self.tokens_per_second = _compute_median_speed(recent_rounds)
+        self.tokens_per_second = _compute_median_speed(recent_rounds, self.round_token_budget / 4)
         full_seconds = self._full_seconds = min(
             _COMPUTE_FRACTION * self.target_round_seconds,
             (self.max_round_tokens + _FIXED_COST_TOKENS) / self.tokens_per_second,
@@ -154,45 +183,38 @@ class CapacityEstimator:
         self.round_token_budget = round(max(token_budget, _MIN_ROUND_STEP_COUNT * self.mean_step_tokens))
 
     def _update_capacity(self) -> None:
-        # A size-limited round can have fewer steps than the pool has servers, so only their sum is a measure.
         limited_rounds = [sample for sample in self._rounds if sample.is_size_limited]
-        local_tokens = sum(sample.token_count for sample in limited_rounds)
-        limited_tokens = max(
+        if 2 * len(limited_rounds) >= len(self._rounds):
+            self._token_rate = self._estimate_limited_rate(limited_rounds)
+        elif self._computed_rounds:
+            # Without saturated rounds this is an upper bound. An underestimate would refuse the steps that
+            # could correct it.
+            duty_cycles = [self.round_token_budget / (self.round_token_budget + _FIXED_COST_TOKENS)]
+            duty_cycles += (
+                sample.token_count / sample.cycle_seconds / sample.tokens_per_second
+                for sample in self._rounds
+                if sample.is_saturated and sample.token_count
+            )
+            speed, last_round = self.tokens_per_second, self._computed_rounds[-1]
+            if last_round.is_saturated:  # After a loss of CPU time, the queue cannot wait for the median.
+                speed = min(speed, _SPEED_TOLERANCE * last_round.tokens_per_second)
+            self._token_rate = speed * statistics.median_high(duty_cycles)
+
+    def _estimate_limited_rate(self, rounds: list[_Round]) -> float:
+        """A size-limited round can have fewer steps than the pool has servers, so only their sum counts."""
+        local_tokens = sum(sample.token_count for sample in rounds)
+        token_count = max(
             self.mean_step_tokens,
             # Less one standard deviation, or all servers' maxima would sum to more than the pool's rate.
             local_tokens - math.sqrt(local_tokens * self.mean_step_tokens),
             # A server with fewer devices would get an equal share if it had more.
-            sum(min(sample.mean_token_count, self.round_token_budget) for sample in limited_rounds),
+            sum(min(sample.mean_token_count, self.round_token_budget) for sample in rounds),
         )
-        limited_seconds = sum(sample.cycle_seconds for sample in limited_rounds)
-
-        def estimate_token_rate(sample: _Round) -> float:
-            if sample.is_size_limited:
-                return limited_tokens / limited_seconds
-            if sample.is_truncated:
-                return sample.token_count / sample.cycle_seconds
-            # Light rounds give an upper bound, which becomes exact as rounds fill. An underestimate would
-            # refuse the steps that could correct it.
-            token_count = max(self.round_token_budget, sample.token_count)
-            return token_count / max(sample.cycle_seconds, self._full_seconds)
-
-        self._token_rate = statistics.median(map(estimate_token_rate, self._rounds))
-        last_round, self.max_admitted_tokens = self._rounds[-1], sys.maxsize
-        if last_round.is_size_limited:
-            self.max_admitted_tokens = round(limited_tokens / len(limited_rounds))
-        elif last_round.is_truncated:
-            self.max_admitted_tokens = round(_TRUNCATION_MARGIN * last_round.token_count)
+        return token_count / sum(sample.cycle_seconds for sample in rounds)
 
 
-def _compute_median_speed(rounds: list[_Round]) -> float:
-    """Return the median over tokens, so that one full round outweighs the light ones before it."""
-    speeds = sorted(
-        ((sample.token_count + _FIXED_COST_TOKENS) / sample.compute_seconds, sample.token_count)
-        for sample in rounds
-    )
-    remaining_count = sum(token_count for _, token_count in speeds) / 2
-    for speed, token_count in speeds:
-        remaining_count -= token_count
-        if remaining_count < 0:
-            return speed
-    raise AssertionError("a sampled round has no tokens")
+def _compute_median_speed(rounds: list[_Round], max_weight: float) -> float:
+    """Weight each round by its tokens, up to max_weight, so that a full round outweighs light ones."""
+    rounds = sorted(rounds, key=lambda sample: sample.tokens_per_second)
+    weight_sums = list(itertools.accumulate(min(sample.token_count, max_weight) for sample in rounds))
+    return rounds[bisect.bisect_left(weight_sums, weight_sums[-1] / 2)].tokens_per_second

@@ -47,9 +47,10 @@ _FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0
 _TAKEN_FRACTION = 1.35
 # Of the queue's limit. Truncated steps can return to a full queue; a larger excess is refused.
 _MAX_QUEUE_FILL = 1.25
-ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
+_ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 _MIN_ACK_DEADLINE_SECONDS = 4.9  # With shorter rounds, the Python client still waits for 5 s.
 _ACK_TIME_MARGIN = 1.5  # A full round takes longer than the median of the recent ones.
+_DRAIN_ROUNDS = 4.0  # A standing queue lowers the weight so that it drains in this time.
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -72,6 +73,7 @@ class StepScheduler:
         self._router = UploadRouter(settings.target_round_seconds, url, rng)
         self._pacer = RoundPacer(self.capacity, self.queue)
         self._max_staleness_versions = settings.get_max_staleness_versions()
+        self._request_timeout_seconds = settings.get_request_timeout_seconds()
         self._rng = rng
         self._get_time = get_time  # The event loop's clock.
         self.is_demoted = False
@@ -82,15 +84,21 @@ class StepScheduler:
         self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
-        self._excess_token_count = 0  # Of the last take: what the coordinator is expected to defer.
         self._sent_load = self._build_load_report()
+
+    @property
+    def ack_timeout_seconds(self) -> float:
+        """For a grant. A step may wait for the end of one round, and is then acked by the next."""
+        capacity = self.capacity
+        slow_seconds = _ACK_TIME_MARGIN * min(2 * capacity.round_ack_seconds, self._request_timeout_seconds)
+        return max(_ACK_TIMEOUT_ROUNDS * capacity.target_round_seconds, slow_seconds)
 
     def admit_step(self, device: DeviceAdmission, sequence: int, recent_step_count: float) -> str | None:
         """Answer a `begin` with the URL for the upload, or with None for this server.
 
         recent_step_count is the number of steps that the pool has committed since the device's second-last.
         """
-        controller, now = self._controller, self._get_time()
+        now = self._get_time()
         if now < device.next_begin_time:
             raise _build_exact_refusal(RefusalCause.RATE_LIMITED, device.next_begin_time - now)
         is_repeated = device.granted_sequence == sequence
@@ -98,7 +106,7 @@ class StepScheduler:
             retry_seconds = min(max(2 * delay_seconds, 1.0), 30.0) * self._rng.uniform(0.5, 1.5)
             raise self._defer_device(device, RefusalCause.RATE_LIMITED, retry_seconds)
         if self.is_draining or (self._is_shedding() and not is_repeated):
-            if (url := self._router.select_successor(now)) is None:
+            if (url := self._router.select_overflow_peer(now, is_closed=True)) is None:
                 raise build_default_refusal(RefusalCause.UNAVAILABLE)
         elif now < self.rehearsal_end_time and not is_repeated:
             retry_seconds = (self.rehearsal_end_time - now) * self._rng.uniform(0.5, 1.5)
@@ -110,19 +118,7 @@ class StepScheduler:
             # server, which the device can evidently reach.
             url = None
         else:
-            has_reservation = device.reserved_sequence == sequence
-            # Whichever servers it asks, a device gets at most two steps in the time that the others wait.
-            wait_step_count = controller.get_wait_seconds(now) * self._router.pool_steps_per_second
-            # The backlog alone also peaks after each round's acks, while rounds are not full.
-            device.is_suspension_candidate &= controller.can_suspend_devices(now)
-            free_step_count = controller.count_free_steps(
-                now, has_reservation=has_reservation, is_candidate=device.is_suspension_candidate
-            )
-            is_admissible = free_step_count > 0 and (has_reservation or recent_step_count >= wait_step_count)
-            if (url := self._router.select_peer(now, is_admissible=is_admissible)) is None:
-                if not is_admissible:
-                    raise self._refuse_begin(device, sequence)
-                self._count_step(device, sequence)
+            url = self._admit_new_step(device, sequence, recent_step_count)
         if not is_repeated:
             device.granted_sequence = sequence
             self.sites.record_grant(device.site, now)
@@ -131,21 +127,25 @@ class StepScheduler:
     def can_admit_next_step(self, device: DeviceAdmission) -> bool:
         """Return whether an ack may carry the next grant. That step is counted when it is uploaded."""
         is_restricted = self.is_draining or self._is_shedding() or self.sites.has_limit(device.site)
-        controller, now = self._controller, self._get_time()
-        is_restricted |= now < self.rehearsal_end_time
-        fraction = controller.get_candidate_fraction(now)
-        device.is_suspension_candidate = fraction > 0 and self._rng.random() < fraction
-        return not (is_restricted or device.is_suspension_candidate or controller.is_saturated(now))
+        is_restricted |= (now := self._get_time()) < self.rehearsal_end_time
+        fraction = self._controller.get_withheld_fraction(now)
+        device.grant_credit = fraction and (device.grant_credit or self._rng.random()) - fraction
+        return not is_restricted and device.grant_credit >= 0
 
     def route_next_step(self) -> str | None:
         """Return the upload URL of a grant on an ack, or None for this server."""
-        return self._router.select_peer(self._get_time(), is_admissible=True)
+        return self._router.select_peer(self._get_time(), is_begin=False)
 
     def enqueue_step(self, device: DeviceAdmission, step: QueuedStep) -> None:
         if step.ticket_version < self._min_ticket_version:
             raise build_default_refusal(RefusalCause.STALE)
-        if self._is_shedding() and device.counted_sequence != step.sequence:
-            device.counted_sequence = step.sequence  # If it returns, it cannot reach another server.
+        is_counted = device.counted_sequence == step.sequence  # By its `begin`.
+        if (
+            not is_counted
+            and device.diverted_sequence != step.sequence
+            and (self._is_shedding() or self._is_queue_excessive())
+        ):
+            device.diverted_sequence = step.sequence  # If it returns, it cannot reach another server.
             raise build_default_refusal(RefusalCause.UNAVAILABLE)
         if self.is_draining:
             raise build_default_refusal(RefusalCause.UNAVAILABLE)
@@ -154,22 +154,27 @@ class StepScheduler:
             raise self.reserve_slot(device, step.sequence)
         if device.counted_sequence < step.sequence - 1:  # Another server granted it.
             step.times.failover_seconds = _FAILOVER_WAIT_ROUNDS * self.capacity.target_round_seconds
-        if device.counted_sequence != step.sequence:
+        if not is_counted:
             self._count_step(device, step.sequence)
         self._upload_count += 1
+        self._controller.add_upload(self._get_time())
         self._pacer.record_turnaround(step.times.received - device.last_ack_time, step.times.received)
         self.queue.append_step(step)
 
     def reserve_slot(self, device: DeviceAdmission, sequence: int) -> RequestError:
         """Return the refusal `overloaded`. A device that returns early keeps its retry-after."""
-        now, slot_time = self._get_time(), None
+        now = self._get_time()
         if now < device.next_begin_time:
             return _build_exact_refusal(RefusalCause.OVERLOADED, device.next_begin_time - now)
-        if device.is_suspension_candidate and device.reserved_sequence != sequence:
-            slot_time = self._controller.suspend_device(now, self._rng.uniform(0.5, 1.1))
-        if (slot_time := slot_time or self._controller.reserve_slot(now)) is None:
-            slot_time = now + self._controller.get_wait_seconds(now) * self._rng.uniform(0.5, 1.5)
-        else:
+        controller, jitter_factor = self._controller, self._rng.uniform(0.5, 1.5)
+        if device.reserved_sequence == sequence and not self._is_queue_full():  # It keeps its turn.
+            retry_seconds = (
+                2 * jitter_factor * max(controller.get_drain_seconds(now), self.capacity.target_round_seconds)
+            )
+            return self._defer_device(device, RefusalCause.OVERLOADED, retry_seconds)
+        was_served = device.grant_credit < 0
+        slot_time, is_reserved = controller.reserve_slot(now, jitter_factor, was_served=was_served)
+        if is_reserved:
             device.reserved_sequence = sequence
         return self._defer_device(device, RefusalCause.OVERLOADED, slot_time - now)
 
@@ -180,7 +185,7 @@ class StepScheduler:
             # A report of another format version only excludes that peer from routing.
             with contextlib.suppress(msgspec.DecodeError):
                 loads[info] = _LOAD_DECODER.decode(report)
-        self._router.update_loads(self._sent_load, loads)
+        self._router.update_loads(self._sent_load, loads, now)
         if len(loads) < self._peer_count:
             self._failover_end_time = now + _FAILOVER_ROUNDS * self.capacity.target_round_seconds
         self._peer_count, self.capacity.server_count = len(loads), len(loads) + 1
@@ -206,6 +211,7 @@ class StepScheduler:
         # Stale steps would fill a round that acks nothing, and its version would make more steps stale.
         self._min_ticket_version = scored_version + 1 - self._max_staleness_versions
         self.queue.refuse_steps(RefusalCause.STALE, self._min_ticket_version - 1)
+        self._start_round(scored_version, now)
         if scored_version <= self._scored_version:  # A round was aborted.
             self._short_fractions = dict(enumerate(_SHORT_ROUND_FRACTIONS, scored_version))
         self._scored_version = scored_version
@@ -221,11 +227,6 @@ class StepScheduler:
         for step in steps:
             step.times.proposed = now
         self._pacer.record_take(len(steps), now)
-        self.capacity.record_take(scored_version, now, is_full=bool(self.queue))
-        token_count = sum(step.payload.token_count for step in steps)
-        self._excess_token_count = max(0, token_count - self.capacity.max_admitted_tokens)
-        excess_step_count = len(steps) * self._excess_token_count // max(1, token_count)
-        self._controller.record_deferred_steps(len(self.queue) + excess_step_count, now)
         return list(steps)
 
     def has_backlog(self, round_count: float) -> bool:
@@ -236,18 +237,19 @@ class StepScheduler:
 
     def return_steps(self, steps: Sequence[PendingStep]) -> None:
         self.queue.prepend_steps(steps)
-        self._excess_token_count = 0
         self._pacer.record_return()
 
     def record_abort(self) -> None:
-        self._min_ticket_version = self._excess_token_count = 0
+        self._min_ticket_version = 0
         self._scored_version = math.inf  # The member may keep its computation, and so repeat no take.
 
     def record_round(self, report: RoundReport) -> None:
         self.is_demoted = report.is_demoted
-        if report.version > self._scored_version:
-            self._excess_token_count = 0
         self.capacity.record_round(report)
+        step_tokens, token_count = self.capacity.mean_step_tokens, int(report.records["token_count"].sum())
+        self._router.record_round(
+            report.local_token_count / step_tokens, token_count / step_tokens, self._get_time()
+        )
         self._pacer.has_training_started |= len(report.records) > 0
         for observe_round in self.round_observers:
             observe_round(report)
@@ -256,25 +258,53 @@ class StepScheduler:
         self._sent_load = self._build_load_report()
         return msgspec.msgpack.encode(self._sent_load)
 
+    def _admit_new_step(self, device: DeviceAdmission, sequence: int, recent_step_count: float) -> str | None:
+        controller, router, now = self._controller, self._router, self._get_time()
+        has_reservation = device.reserved_sequence == sequence
+        is_admissible = controller.can_admit_step(now, has_reservation=has_reservation)
+        # Whichever servers it asks, a device gets its next turn no sooner than the others.
+        if not has_reservation and not -1 < device.grant_credit < 0:
+            is_admissible &= (
+                recent_step_count >= controller.get_wait_seconds(now) * router.pool_steps_per_second
+            )
+        if is_admissible and (url := router.select_peer(now, is_begin=True)):
+            return url
+        if (not is_admissible or self._is_queue_excessive()) and (url := router.select_overflow_peer(now)):
+            return url
+        if not is_admissible:
+            raise self._refuse_begin(device, sequence)
+        self._count_step(device, sequence)
+        if (
+            has_reservation
+        ):  # Its turn has as many steps, on average, as there are acks for one without a grant.
+            device.grant_credit = 1 - self._rng.random() * controller.get_withheld_fraction(now)
+        return None
+
+    def _start_round(self, scored_version: int, now: float) -> None:
+        deferred_count = min(self.queue.deferred_step_count, len(self.queue))
+        self._controller.record_standing_queue(deferred_count, now)
+        if deferred_count:
+            self.capacity.record_backlog(scored_version - 1)
+        self.capacity.record_take(scored_version, now)
+
     def _refuse_begin(self, device: DeviceAdmission, sequence: int) -> RequestError:
         """Reserve a slot, unless the wait is far shorter elsewhere. Only `unavailable` moves a device."""
-        controller, now = self._controller, self._get_time()
-        if sequence not in (
-            device.reserved_sequence,
-            device.diverted_sequence,
-        ) and self._router.is_wait_excessive(
-            controller.count_refused_steps(now) / self.capacity.steps_per_second, now
-        ):
+        has_waited = sequence in (device.reserved_sequence, device.diverted_sequence)
+        wait_seconds = self._controller.get_refused_seconds(self._get_time())
+        if not has_waited and self._router.is_wait_excessive(wait_seconds):
             device.diverted_sequence = sequence  # If it returns, it cannot reach another server.
             return build_default_refusal(RefusalCause.UNAVAILABLE)
         return self.reserve_slot(device, sequence)
 
     def _is_queue_full(self) -> bool:
-        return self.queue.token_count + self._excess_token_count >= self._controller.max_queue_tokens
+        return self.queue.token_count >= self._controller.max_queue_tokens
+
+    def _is_queue_excessive(self) -> bool:
+        return self._router.is_queue_excessive(self._controller.get_queue_seconds(self._get_time()))
 
     def _is_shedding(self) -> bool:
         """Return whether this server sends each step elsewhere once, because it delays the pool."""
-        return self.is_demoted and self._router.has_other_url()
+        return self.is_demoted and self._router.has_other_url
 
     def _refuse_late_steps(self, scored_version: int, now: float) -> None:
         """Refuse the steps whose ack would follow their device's timeout, whatever the capacity estimate.
@@ -284,7 +314,7 @@ class StepScheduler:
         if scored_version in self._short_fractions or now < self._failover_end_time:
             return  # A failure, not an overload, has delayed them.
         capacity = self.capacity
-        deadline_seconds = max(_MIN_ACK_DEADLINE_SECONDS, ACK_TIMEOUT_ROUNDS * capacity.target_round_seconds)
+        deadline_seconds = max(_MIN_ACK_DEADLINE_SECONDS, _ACK_TIMEOUT_ROUNDS * capacity.target_round_seconds)
         max_wait_seconds = deadline_seconds - _ACK_TIME_MARGIN * capacity.round_ack_seconds
         min_received_time = min(self._take_time, now - max_wait_seconds)
         self.queue.refuse_matching_steps(
@@ -298,7 +328,7 @@ class StepScheduler:
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
         if is_short or now < self._failover_end_time:
             self.queue.sort_steps(lambda times: times.received - times.failover_seconds)
-        elif self._controller.is_overloaded(now):
+        elif self._controller.get_refused_seconds(now) > capacity.target_round_seconds:
             self.queue.sort_steps(lambda times: times.received)
         else:
             self.queue.sort_steps(lambda times: late_wait_seconds < now - times.received < max_wait_seconds)
@@ -315,12 +345,16 @@ class StepScheduler:
     def _build_load_report(self) -> LoadReport:
         controller, now = self._controller, self._get_time()
         is_closed = self.is_draining or self._is_shedding()
+        capacity = self.capacity
+        # Unlike the capacity, the speed does not depend on whether recent rounds were saturated.
+        weight = capacity.tokens_per_second or capacity.steps_per_second * capacity.mean_step_tokens
+        weight /= 1 + controller.standing_seconds / (_DRAIN_ROUNDS * capacity.target_round_seconds)
         return LoadReport(
-            steps_per_second=0.0 if is_closed else self.capacity.steps_per_second,
+            weight=0.0 if is_closed else weight,
             demand=self._router.demand.get_count(now),
-            waiting_step_count=controller.count_waiting_steps(now),
+            queue_seconds=controller.get_queue_seconds(now),
+            refused_seconds=controller.get_refused_seconds(now),
             free_step_count=0.0 if is_closed else controller.count_spare_steps(now),
-            is_overloaded=controller.is_overloaded(now),
             upload_count=self._upload_count,
             site_grant_counts=self.sites.grant_counts,
             site_used_counts=self.sites.get_used_counts(now),
@@ -329,7 +363,7 @@ class StepScheduler:
     def _count_step(self, device: DeviceAdmission, sequence: int) -> None:
         device.counted_sequence = sequence
         self._controller.add_step(self._get_time())
-        self._router.demand.add_one(self._get_time())
+        self._router.demand.add_count(1, self._get_time())
 
     def _defer_device(
         self, device: DeviceAdmission, cause: RefusalCause, retry_seconds: float

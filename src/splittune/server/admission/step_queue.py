@@ -29,6 +29,7 @@ class QueuedStep(PendingStep):
 class StepQueue:
     def __init__(self) -> None:
         self.token_count = 0
+        self.deferred_step_count = 0  # What the last `pop_steps` left, and the steps returned since.
         self._steps: deque[QueuedStep] = deque()
         self._arrival = asyncio.Event()
 
@@ -49,6 +50,7 @@ class StepQueue:
             assert isinstance(step, QueuedStep)
             self._steps.appendleft(step)
             self.token_count += step.payload.token_count
+        self.deferred_step_count += len(steps)
         self._arrival.set()
 
     def sort_steps(self, get_key: Callable[[StepTimes], float]) -> None:
@@ -65,6 +67,7 @@ class StepQueue:
             steps.append(self._steps.popleft())
             token_count += steps[-1].payload.token_count
         self.token_count -= token_count
+        self.deferred_step_count = len(self._steps)
         return steps
 
     def refuse_steps(self, cause: RefusalCause, below_ticket_version: float = math.inf) -> None:

@@ -19,11 +19,11 @@ from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.announced_servers import AnnouncedServers
 from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
+from splittune.server.admission.load import DecayingCount
 from splittune.server.admission.pacing import CommitTimes
 from splittune.server.admission.quarantine import is_device_deferred
 from splittune.server.admission.rollback import RollbackDetector
-from splittune.server.admission.routing import DecayingCount
-from splittune.server.admission.scheduler import ACK_TIMEOUT_ROUNDS, StepScheduler, build_default_refusal
+from splittune.server.admission.scheduler import StepScheduler, build_default_refusal
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import (
@@ -260,7 +260,7 @@ class StepService:
             version=self._member.ledger.version,
             upload_url=upload_url,
             server_list_hash=self._announced_servers.list_hash,
-            ack_timeout_seconds=ACK_TIMEOUT_ROUNDS * self._settings.target_round_seconds,
+            ack_timeout_seconds=self._scheduler.ack_timeout_seconds,
             lifetime_seconds=self._grant_lifetime_seconds,
             timeline=self._member.ledger.control.timeline,
         )
@@ -299,7 +299,7 @@ class StepService:
             commit_time = self._commit_times.get_commit_time(int(record["step_number"]))
             device.last_ack_time = max(device.last_ack_time, commit_time)
         self._scheduler.enqueue_step(device, step)
-        self._uploads.add_one(now)
+        self._uploads.add_count(1, now)
         self._pending_steps[step.device_key, step.sequence] = step
         step.outcome.add_done_callback(lambda _: self._finish_step(device, step))
         return step

@@ -1,0 +1,33 @@
+# Routing by each round's excess
+
+**Problem.** The pool's target needs every server at about 95% of its own capacity, although speeds differ by a factor of 2 and drift (1433). A server redirected with a
+probability that followed its decayed demand. A redirect on an ack takes effect one step later, about 3 s, and the demand lagged by another 2 s. A server that lost CPU time could
+only wait for that: its devices already held their grants. Each redirect and each refused `begin` also scanned all peers.
+
+**Design.**
+
+- **The excess is counted by round.** A server compares its tokens in a committed round with its share of the round's tokens, and redirects the difference on that round's acks.
+  Those devices form one cohort, so the excess moves exactly once. All members see the same round, so a burst on all servers moves nothing, whatever the age of the reports.
+- **A dead band** of 16 steps plus three standard deviations keeps noise from moving devices. It shrinks to 16 steps while the server's queue exceeds its peers', or a peer is 12%
+  below its share. Otherwise 23 dead bands would add up to half of a new server.
+- **Shares follow the speed,** not the capacity, which is lower once a server has saturated rounds and would make that server shed too much.
+- **Overflow.** A server whose queue exceeds its peers' by 0.28 s refuses an upload once as `unavailable`. Devices of every release then send the same upload to another server at once.
+  That also works behind a load balancer.
+- **The ramp has no state.** A share exceeds the server's recent work by at most half of its full share. That covers a join, a return and a recovery.
+- A redirect is one bisection. Reading the reports takes O(N), ten times a second.
+
+## What failed
+
+These runs had 12 modelled servers and three or four seeds.
+
+| Attempt | Result |
+|---|---|
+| A ramp over the rounds since a member joined | Not run. In a pool that forms while idle, the members have different round counts when the load starts. |
+| Overflow by the queue's length | It varies by a round's arrivals, so reports of different ages diverted 1 to 2% of the uploads in a pool of three. Steps that a round has taken and will return are not in it. A leaky bucket of the uploads, reset at each round, replaced it. |
+| The median speed of 5 rounds | 98.9% on time in the 10 s after a slowdown to a third, against 99.7% with 3 rounds. |
+| That median weighted by time | One paused light round cut the speed elevenfold. |
+| A dead band of one deviation with half the queue's weight; twice the queue's weight | 98.7 and 98.3% on time at 92% load, against 99.4%, with a fifth more moves. |
+| Routing on acks among overloaded servers | It sent devices with grants to a server whose rate had only dipped, and filled its queue. |
+| Counting an unreachable peer in the shares during each probe | The others exchanged 63 devices in 30 s. A probe now moves one device. |
+
+**Cost.** An overflowing upload is sent twice, and appears as a refusal in the statistics.

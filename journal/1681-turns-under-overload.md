@@ -1,0 +1,32 @@
+# Turns of several steps under overload
+
+**Problem.** At three times the capacity, only 30 to 79% of the accepted steps were acked within 2 s (1302). A device with a reservation was admitted up to a backlog of 1 s, and streaming
+rounds leave room for about 0.3 s. Each step also took 2.8 requests (0382), whose CPU time lowered the capacity. Suspensions and reservations were two mechanisms for one purpose.
+
+**Design.** Every refused device gets a reservation, but the slots take only 40% of the capacity, and up to 80% from about six times the capacity. A device that returns takes a *turn* of
+several steps on the grants of its acks. The acks that withhold their grant are 1.25 times the slots of the next 4 s. Those devices call `begin`, where the backlog admits the surplus, so a tenth
+of the load is controlled without delay. A device that was being served waits for at least 3 to 8 s, because a shorter wait removes no load.
+
+- **The backlog's limit depends on the recent load.** Below the capacity, a backlog comes from a burst or a stall and drains by itself, so 1 s is admitted. Otherwise the limit is 0.35 s.
+- **A second bucket counts the uploads.** Its error at each round corrects the backlog without the uploads' delay.
+- **The capacity** is the speed times the median part of a saturated round in which the server computed. It no longer depends on a round's size.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The slots' part grows with the square root of their number | The first slots were sparse and the later ones dense. The pool ran at about half of its capacity for 5 s. |
+| Turns of random length | At twice the capacity, a device got 3 steps against a mean of 10.7. |
+| A returning device that meets a long backlog gets a new slot | At six times the capacity, 14% of the devices got no step in 90 s, together with the previous row. |
+| The backlog jumps to the standing queue whenever that is longer | The bias cost 2% of the rate, and 14% with uploads of 3 s. |
+| The whole error corrects the backlog | With uploads of 3 s, 88 to 90% of the capacity. Half of it gives over 90%. |
+| Limits of 0.14 and 0.3 s, and grants withheld from the lower one | At 92% load, 97.7% on time instead of 99.4%. A refusal costs two or three late steps, and a passing backlog fewer. |
+| Slots for 30% of the capacity | Devices waited for over 20 s after an overload of 2.5 times had ended. |
+
+**Cost.** A refused device waits about twice as long as before, also just after the overload has ended, and then takes two or three steps.
+
+## Slow rounds
+
+A step in a round cannot be refused, so with rounds of over 3 s some acks followed the grant's timeout of 4.9 s (bugs/1201). The server knows that its rounds are slow, so the grant now
+announces three times the recent time to an ack, if that is longer. `test_overload_of_slow_rounds_is_acked_in_time_or_refused` checks each ack against its own grant.
+A grant from before a sudden slowdown still has the old timeout. A client that asks for heartbeats waits on regardless.
