@@ -154,5 +154,5 @@ async def measure_requests(site_count: int) -> None:
 
 
 if __name__ == "__main__":
-    for count in (48, 200):
+    for count in (48, 200, 5_000):
         asyncio.run(measure_requests(count))
