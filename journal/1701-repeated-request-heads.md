@@ -20,4 +20,7 @@ What remains is flat: the kernel 25%, OpenSSL 20% (half of it SHA-256, which the
 **Not built.** Shared memory in place of the link's socket would save about 0.05 ms in both processes, by the profile. A hash table of sessions would save 0.02 ms with a million devices, and less with 60,000.
 In the server's event loop, all work for a step's request takes about 0.1 ms; the rest of its 0.31 cores is the rounds' exchange.
 
+**Wrong guess.** A request that was handed to aiohttp midway first had an empty placeholder as its head, so the router registered that. Later bytes on the same connection with only a Content-Length line then
+counted as that device's. The request now keeps its own head.
+
 **Cost.** `repeated_requests.py` reads three private attributes of aiohttp's `RequestHandler`, and overrides its idle check. Its tests cover each.

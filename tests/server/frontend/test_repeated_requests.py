@@ -136,7 +136,7 @@ def test_head_that_arrives_before_the_previous_handler_starts_gets_no_other_iden
         client.can_answer.clear()
         connection.data_received(client.format_request(2, "b"))
         connection.data_received(
-            invalid_request := client.format_request(3).replace(b"Bearer A", b"Bearer B")
+            invalid_request := client.format_request(3, "b").replace(b"Bearer A", b"Bearer B")
         )
         client.can_answer.set()
         assert (await client.read_reply()).version == 2
@@ -174,10 +174,21 @@ def test_body_that_looks_like_a_repeated_request_is_not_answered(run_client, len
     run_client(run_scenario)
 
 
-def test_request_that_arrives_during_the_wait_is_answered_afterwards(run_client):
+def test_end_of_a_head_that_looks_like_a_repeated_request_is_not_answered(run_client):
+    async def run_scenario(client):
+        await client.send_parts(b"", b"POST /v1/submit HTTP/1.1\r\nName: ", client.format_request(2))
+        assert "not a valid SubmitRequest" in (await client.read_reply()).message
+
+    run_client(run_scenario)
+
+
+@pytest.mark.parametrize("first_headers", ["", "Name: a\r\n"], ids=["repeated", "parsed"])
+def test_request_that_arrives_during_the_wait_is_answered_afterwards(run_client, first_headers):
     async def run_scenario(client):
         client.can_answer.clear()
-        await client.send_parts(b"", *map(client.format_request, (2, 3, 4)))
+        first_request = client.format_request(2, headers=first_headers)
+        await client.send_parts(b"", first_request, *map(client.format_request, (3, 4)))
+        await wait_until(lambda: len(client.device_ids) > 1)
         assert len(client.device_ids) == 2
         client.can_answer.set()
         assert [(await client.read_reply()).version for _ in range(3)] == [2, 3, 4]
@@ -204,7 +215,7 @@ def test_waiting_request_gets_heartbeats_and_outlasts_the_idle_timeout(run_clien
     run_client(run_scenario)
 
 
-def test_slow_body_gets_the_limits_of_uploads(run_client):
+def test_slow_body_gets_the_limits_of_uploads_and_leaves_no_route_without_a_token(run_client, caplog):
     async def run_scenario(client):
         request, free_bytes = client.format_request(2), client.get_free_bytes()
         client.router.heartbeats._interval_seconds = 0
@@ -217,6 +228,10 @@ def test_slow_body_gets_the_limits_of_uploads(run_client):
             await client.send_parts(b"", part)
             assert (await client.read_reply()).version == version
         assert client.parsed_count == 2
+        await client.send_parts(b"", b"\r\nContent-Length: 1\r\n\r\na")
+        assert "Server: " in await client.read_head()  # aiohttp has rejected it.
+        assert client.router.request_count == 3
+        caplog.clear()
 
     run_client(run_scenario)
 

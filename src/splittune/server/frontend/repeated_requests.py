@@ -53,6 +53,7 @@ class RepeatingConnection(web.RequestHandler):
         self._routes: dict[_HeadKey, Route] = {}
         self._has_known_boundaries = True  # False once a read has not started or ended where expected.
         self._missing_bytes = 0  # Of the request that is being received.
+        self._head_key: _HeadKey | None = None  # Of that request, if it has a Content-Length.
         self._parsed_head: tuple[object, _HeadKey] | None = None  # The last one, with aiohttp's headers.
         self._parsed_body: StreamReader = EMPTY_PAYLOAD
         self._route: Route | None = None  # From a repeated request's head until its response.
@@ -111,6 +112,7 @@ class RepeatingConnection(web.RequestHandler):
         has_length = digits.isdigit() and len(digits) <= _MAX_LENGTH_DIGIT_COUNT
         body_bytes, self._body_offset = int(digits) if has_length else 0, head_end + 4
         self._missing_bytes = self._body_offset + body_bytes
+        self._head_key = (before, after) if has_length else None
         route = self._routes.get((before, after))
         if (
             route is not None
@@ -123,7 +125,7 @@ class RepeatingConnection(web.RequestHandler):
             route.requests.heartbeats.add_request(self, self.send_heartbeat)
             self._add_chunk(data)
         elif head_end >= 0:
-            self._pass_bytes(data, (before, after))
+            self._pass_bytes(data, has_head=True)
         else:
             self._has_known_boundaries = False
             self._pass_bytes(data)
@@ -169,18 +171,18 @@ class RepeatingConnection(web.RequestHandler):
         data, self._chunks = b"".join(self._chunks), []
         self._missing_bytes += len(data)
         self._end_request()
-        self._pass_bytes(data, (b"", b""))
+        self._pass_bytes(data, has_head=True)
 
-    def _pass_bytes(self, data: bytes, head_key: _HeadKey | None = None) -> None:
-        """Give data to aiohttp, and check that it agrees on the request's end. head_key marks its start."""
+    def _pass_bytes(self, data: bytes, *, has_head: bool = False) -> None:
+        """Give data to aiohttp, and check that it agrees on the request's end."""
         message_count = len(self._messages)
         self.parse_bytes(data)
         self._missing_bytes -= len(data)
-        if len(self._messages) != message_count + (head_key is not None):
+        if len(self._messages) != message_count + has_head:
             self._has_known_boundaries = False
-        elif head_key is not None:
+        elif has_head:
             message, self._parsed_body = self._messages[-1]
-            self._parsed_head = getattr(message, "headers", None), head_key
+            self._parsed_head = self._head_key and (getattr(message, "headers", None), self._head_key)
         if self._missing_bytes < 0 or self._parsed_body.is_eof() != (self._missing_bytes == 0):
             self._has_known_boundaries = False
         if self._missing_bytes <= 0:
