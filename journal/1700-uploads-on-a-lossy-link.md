@@ -25,4 +25,4 @@ the end of an upload. Its probe waits for the minimum timeout.
 
 **The median** is near the limit for a connection that has uploaded before. The first upload takes 50 ms more, because the initial window is 10 segments, which only an administrator
 can change. In 1433's row of 3,000 steps/s, each of 60,000 devices stepped every 20 s, so nearly every step was a connection's first or second, and needed a `begin` too.
-That probably explains its 230 ms; it was not measured again.
+That probably explains its 230 ms. With the real client, the real server and a step every 3 s, a device's mean latency was 118 ms above the server's, 11 ms of it in the load generator (one run of 1,403 steps).
