@@ -6,6 +6,16 @@ has_programs() {
     for program in "$@"; do command -v "$program" >/dev/null || return 1; done
 }
 
+# Usage: extract_packages 'DEBIAN_PACKAGE...' DIRECTORY. Needs no root access, and extracts no dependency.
+extract_packages() (
+    mkdir -p "$2/lists/partial"
+    cd "$2"
+    apt-get -qq -o Dir::State::Lists="$2/lists" -o Dir::Cache="$2" update
+    apt-get -qq -o Dir::State::Lists="$2/lists" -o Dir::Cache="$2" download $1
+    for archive in ./*.deb; do dpkg-deb --extract "$archive" .; done
+    rm -r lists ./*.deb
+)
+
 # Usage: install_in_venv CONDA_PACKAGE 'DEBIAN_PACKAGE...' PROGRAM... Needs no root access.
 # An empty CONDA_PACKAGE selects Debian's packages.
 install_in_venv() (
@@ -16,12 +26,7 @@ install_in_venv() (
         "$conda" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$conda_package"
         binaries=$prefix/bin
     elif has_programs apt-get; then
-        mkdir -p "$prefix/lists/partial"
-        cd "$prefix"
-        apt-get -qq -o Dir::State::Lists="$prefix/lists" -o Dir::Cache="$prefix" update
-        apt-get -qq -o Dir::State::Lists="$prefix/lists" -o Dir::Cache="$prefix" download $debian_packages
-        for archive in ./*.deb; do dpkg-deb --extract "$archive" .; done
-        rm -r lists ./*.deb
+        extract_packages "$debian_packages" "$prefix"
         binaries=$prefix/usr/bin
         [ -e "$binaries/$1" ] || binaries=$prefix/usr/sbin
     else
@@ -51,5 +56,13 @@ install_in_system 'liblua5.3-0 libopentracing-c-wrapper0' haproxy # Only its lib
 has_programs haproxy || [ "$(id -u)" != 0 ] || install_in_venv '' haproxy haproxy
 install_in_system 'chromium chromium-driver' chromium chromedriver
 install_in_system 'nodejs npm' node npm
-install_in_venv '' qemu-user-static qemu-aarch64-static
+install_in_venv '' qemu-user-static qemu-aarch64-static qemu-arm-static
+install_in_system default-jdk-headless java javac
+install_in_system 'gcc libc6-dev' cc
+install_in_system 'gcc-aarch64-linux-gnu libc6-dev-arm64-cross' aarch64-linux-gnu-gcc
+install_in_system 'gcc-arm-linux-gnueabihf libc6-dev-armhf-cross' arm-linux-gnueabihf-gcc
+# The Android client's dependencies, which its Gradle build takes from Maven Central.
+if [ ! -e .venv/java/usr/share/java/msgpack-core.jar ] && has_programs apt-get; then
+    extract_packages 'libbcprov-java libgoogle-gson-java libhttpcore5-java libmsgpack-java' "$PWD/.venv/java"
+fi
 scripts/install-arm64-python.sh

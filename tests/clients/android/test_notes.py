@@ -1,0 +1,174 @@
+import numpy as np
+import pytest
+
+from splittune.device import Device
+from splittune.protocol.messages import RejectionCause
+from tests.clients.android.driver import JavaError, Jvm
+from tests.device.fake_pool import reject_request
+from tests.device.test_replacement import count_passes
+from tests.support.jobs import copy_tiny_job
+
+NOTES = [f"pallet {index} is damaged" for index in range(12)]
+
+
+def test_store_survives_a_restart(open_device):
+    with open_device() as device:
+        first_id, second_id = device.addNotes([" größe 箱\u00a0", "größe 箱"])
+        device.addNotes({"row-1": "old text", "row-2": "secret text", "row-3": "line\nbreak 📦"})
+        device.addNote("row-1", "new text")
+        device.addNote("row-3", "line\nbreak 📦")
+        assert device.removeNotes(["row-2", "absent"]) == 1
+        last_id = device.addNote("last")
+    expected = {
+        first_id: "größe 箱",
+        second_id: "größe 箱",
+        "row-3": "line\nbreak 📦",
+        "row-1": "new text",
+        last_id: "last",
+    }
+
+    assert list(open_device().getNotes().items()) == list(expected.items())
+
+
+def test_removed_text_leaves_the_disk(open_device, tmp_path):
+    device = open_device()
+    device.removeNotes([device.addNote("secret text")])
+
+    assert b"secret" not in (tmp_path / "device" / "notes.log").read_bytes()
+
+
+@pytest.mark.parametrize(
+    "text", ["", " \n", "\ud800", "é" * 65537], ids=["empty", "blank", "surrogate", "long"]
+)
+def test_invalid_note_adds_nothing(open_device, text):
+    device = open_device()
+    with pytest.raises(JavaError, match="IllegalArgumentException: text "):
+        device.addNotes(["valid", text])
+    assert device.getNotes() == {}
+
+
+def test_full_store_refuses_a_note(open_device):
+    device = open_device()
+    for index in range(19):
+        device.addNotes([f"{index}" + "x" * 131_000] * 10)
+    with pytest.raises(JavaError, match="store_full"):
+        device.addNote("x" * 131_000)
+
+
+def test_interrupted_append_loses_only_its_own_notes(open_device, tmp_path):
+    path = tmp_path / "device" / "notes.log"
+    with open_device(notes=["first"]) as device:
+        size_bytes = path.stat().st_size
+        device.addNotes(["second", "third"])
+    content = path.read_bytes()
+
+    for end in range(size_bytes, len(content) - 1, 13):
+        for padding in (b"", bytes(len(content) - end)):
+            path.write_bytes(content[:end] + padding)
+            open_device(notes=["later"]).close()
+            with open_device() as device:
+                assert list(device.getNotes().values()) == ["first", "later"]
+
+
+@pytest.mark.parametrize("damaged_text", [b"android", b"first"])
+def test_damage_before_intact_notes_is_an_error_that_keeps_the_file(open_device, tmp_path, damaged_text):
+    with open_device(notes=["first"]) as device:
+        device.addNote("second")
+    path = tmp_path / "device" / "notes.log"
+    path.write_bytes(content := path.read_bytes().replace(damaged_text, damaged_text.upper()))
+
+    with pytest.raises(JavaError, match=r"invalid_directory: .*notes\.log is damaged"):
+        open_device()
+    assert path.read_bytes() == content
+
+
+def test_second_device_in_a_directory_is_refused(open_device, pool, tmp_path):
+    open_device()
+    with pytest.raises(JavaError, match="in use"):
+        open_device()
+    with Jvm() as other_jvm, pytest.raises(JavaError, match="in use"):
+        other_jvm.open_device(tmp_path / "device", pool.urls, pool.credential)
+
+
+def test_suggestions_need_no_network(open_device, pool):
+    notes = [
+        "Pallet damaged in aisle 4",
+        "pallet wet",
+        "pallet wet",
+        "pallet missing",
+        "bin 7: leaking bleach",
+    ]
+    device = open_device(notes=notes)
+
+    assert device.suggestFromNotes("PALLET ", 5) == ["wet", "missing", "damaged in aisle 4"]
+    assert device.suggestFromNotes("pal", 1) == ["let wet"]
+    assert device.suggestFromNotes("slot 12 leaking bl", 5) == ["each"]
+    assert device.suggestFromNotes("eaking", 5) == device.suggestFromNotes(".*", 5) == []
+    assert pool.requests == []
+
+
+def test_clients_replace_each_other_without_repeating_a_pass(open_device, pool, tmp_path):
+    notes, notes_by_id = (
+        [*NOTES, NOTES[0], " ".join(map(str, range(200)))],
+        {"row-1": "bin empty", "row-2": "no label"},
+    )
+    for index, step_count in enumerate((3, 5, 4, 6, 1000)):
+        if index % 2:
+            with Device(pool.urls, pool.credential, tmp_path / f"python-{index}", notes[::-1]) as device:
+                device.add_notes(notes_by_id.values(), notes_by_id)
+                device.train(step_count)
+        else:
+            with open_device(f"java-{index}", notes) as device:
+                device.addNotes(notes_by_id)
+                device.train(step_count)
+
+    assert count_passes(pool.payloads) == {4: 11 + 3 + 2, 8: 1}  # The long note has 3 segments.
+    first_pass_count = sum(payload.unseen_token_count for payload in pool.payloads)
+    assert 4 * first_pass_count == sum(payload.token_count for payload in pool.payloads)
+
+
+def test_returning_note_is_new_unless_it_has_an_id(open_device, pool):
+    for round_index in range(3):
+        with open_device() as device:
+            note_id = device.addNote("without an id")
+            device.addNote("row-1", "with an id")
+            device.train()
+            if round_index < 2:
+                device.removeNotes([note_id, "row-1"])
+
+    assert count_passes(pool.payloads) == {12: 1, 4: 1}
+    assert open_device().train() == open_device("replacement", ["without an id"]).train() == 0
+
+
+def test_removed_note_is_not_uploaded(open_device, pool):
+    device = open_device()
+    note_ids = device.addNotes(NOTES)
+    device.train(1)
+    device.removeNotes(note_ids)
+
+    assert device.train() == 0 and device.get_progress()["state"] == "IDLE"
+
+
+def test_rejected_note_is_tried_alone_and_skipped(open_device, pool, monkeypatch):
+    def handle_submit(body):
+        is_invalid = np.array(invalid_ids, "<i4").tobytes() in body
+        return reject_request(RejectionCause.INVALID_PAYLOAD)(None) if is_invalid else original(body)
+
+    device = open_device(notes=[*map(str, range(20)), "~~~"])
+    tokenizer_path = pool.job.bundle_directory / "tokenizer.json"
+    invalid_ids, original = (
+        device.jvm.call_method("runTokenizer", tokenizer_path, ["~~~"], [])[0][0],
+        pool._handle_submit,
+    )
+    monkeypatch.setattr(pool, "_handle_submit", handle_submit)
+    device.train()
+
+    assert count_passes(pool.payloads) == {4: 20}
+
+
+def test_steps_have_the_mean_length(open_device, pool, tmp_path):
+    pool.start_job(copy_tiny_job(tmp_path / "other", device={"mean_step_tokens": 24, "max_step_tokens": 60}))
+    open_device(notes=[f"pallet {index} is damaged" for index in range(500)]).train(300)
+
+    lengths = [payload.token_count for payload in pool.payloads]
+    assert np.mean(lengths) == pytest.approx(24, rel=0.1) and max(lengths) <= 60 and np.std(lengths) > 6
