@@ -4,6 +4,7 @@ import json
 import shutil
 import threading
 import time
+from http.server import ThreadingHTTPServer
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from splittune.device import Device
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.protocol.identifiers import derive_device_key, derive_seed
 from splittune.protocol.messages import Ack, Prediction, RefusalCause, RejectionCause, StepPayload
-from tests.clients.android.driver import JavaError
+from tests.clients.android.driver import JavaError, Jvm
 from tests.device.fake_pool import (
     FakePool,
     drop_reply,
@@ -25,6 +26,7 @@ from tests.device.fake_pool import (
     reject_request,
 )
 from tests.device.test_replacement import count_passes
+from tests.protocol.test_proxy import TunnelHandler
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import save_model_with_bos
 
@@ -335,3 +337,24 @@ def test_directory_of_another_device_is_refused(jvm, open_device, pool, tmp_path
     open_device().close()
     with pytest.raises(JavaError, match=r"invalid_directory: .*expected other"):
         jvm.open_device(tmp_path / "device", pool.urls, pool.secrets.issue_credential("other"))
+
+
+def test_device_tunnels_through_the_systems_proxy(pool, tmp_path):
+    class OpenTunnelHandler(TunnelHandler):
+        def do_CONNECT(self):
+            self.headers["Proxy-Authorization"] = "Basic dXNlcjpwQHNz"
+            super().do_CONNECT()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), OpenTunnelHandler) as proxy:
+        proxy.targets = []
+        options = (
+            "-Dhttps.proxyHost=127.0.0.1",
+            f"-Dhttps.proxyPort={proxy.server_port}",
+            "-Dhttp.nonProxyHosts=",
+        )
+        threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
+        with Jvm(options) as jvm:
+            assert jvm.open_device(tmp_path / "device", pool.urls, pool.credential).compute_digest()
+        proxy.shutdown()
+
+    assert set(proxy.targets) == {pool.urls[0].removeprefix("https://")}

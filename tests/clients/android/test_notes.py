@@ -172,3 +172,15 @@ def test_steps_have_the_mean_length(open_device, pool, tmp_path):
 
     lengths = [payload.token_count for payload in pool.payloads]
     assert np.mean(lengths) == pytest.approx(24, rel=0.1) and max(lengths) <= 60 and np.std(lengths) > 6
+
+
+def test_failed_write_changes_nothing(open_device, tmp_path):
+    with open_device() as device:
+        device.addNotes({"row-1": "first", "row-2": "second"})
+        (blocker := tmp_path / "device" / "notes.log.tmp" / "blocker").mkdir(parents=True)
+        with pytest.raises(JavaError, match=r"notes\.log\.tmp"):
+            device.removeNotes(["row-1"])
+        blocker.rmdir(), blocker.parent.rmdir()
+        device.addNote("row-3", "third")
+
+    assert list(open_device().getNotes()) == ["row-1", "row-2", "row-3"]

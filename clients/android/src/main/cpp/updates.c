@@ -2,13 +2,17 @@
 
 #include <math.h>
 #include <stdlib.h>
+#include <string.h>
 
 enum {
     GROUP_STEP_COUNT = 8,
     PATTERN_COUNT = 1 << GROUP_STEP_COUNT,
-    STRIP_COLUMN_COUNT = 32,    // The tables of a strip, 512 KiB at most, stay in the cache.
-    MIN_TABLE_ROW_COUNT = 128,  // With fewer rows, building the tables costs more than they save.
+    STRIP_COLUMN_COUNT = 32,  // The tables of a strip, 512 KiB at most, stay in the cache.
+    // With fewer rows or steps, the tables cost more than they save.
+    MIN_TABLE_ROW_COUNT = 128,
+    MIN_TABLE_STEP_COUNT = 6,
     PREFETCH_ROW_COUNT = 8,
+    CACHE_LINE_BYTES = 64,
 };
 
 static const float QUANTUM = 0x1p-24f;
@@ -77,12 +81,25 @@ static bool are_additions_exact(const float* weights, size_t count, float weight
     int is_exact = 1;
     for (size_t index = 0; index < count; index++) {
         float magnitude = fabsf(weights[index]);
-        float shifted =
-            1.0f -
-            magnitude;  // Either it is at least 0.5, and rounds to a multiple of QUANTUM, or magnitude is.
+        // Below 0.5, the difference rounds to a multiple of QUANTUM. From 0.5 on, magnitude is one.
+        float shifted = 1.0f - magnitude;
         is_exact &= (magnitude <= weight_limit) & (1.0f - shifted == magnitude);
     }
     return is_exact;
+}
+
+static void add_table_entries(float* strip, size_t count, SumTable* tables, const uint8_t* patterns,
+                              size_t group_count) {
+    // GCC does not vectorize the equivalent loops over scalars.
+    typedef int32_t Vector __attribute__((vector_size(16), aligned(4), may_alias));
+    enum { VECTOR_COUNT = STRIP_COLUMN_COUNT / 4 };
+    Vector sums[VECTOR_COUNT] = {{0}};
+    for (size_t group = 0; group < group_count; group++) {
+        const Vector* entry = (const Vector*)tables[group][patterns[group]];
+        for (size_t index = 0; index < VECTOR_COUNT; index++) sums[index] += entry[index];
+    }
+    for (size_t column = 0; column < count; column++)
+        strip[column] += (float)((int32_t*)sums)[column] * QUANTUM;
 }
 
 // Where no addition rounds, their order does not matter, so one table entry replaces 8 additions
@@ -93,6 +110,7 @@ static bool add_updates_by_table(float* weights, size_t row_count, size_t column
     SumTable* tables = calloc(1, group_count * (sizeof(SumTable) + row_count));
     if (!tables) return false;
     uint8_t* patterns = (uint8_t*)(tables + group_count);  // [row_count, group_count]
+    memset(patterns, 0, row_count * group_count);
     for (size_t row = 0; row < row_count; row++) {
         for (size_t step = 0; step < batch->step_count; step++) {
             patterns[row * group_count + step / GROUP_STEP_COUNT] |=
@@ -119,12 +137,7 @@ static bool add_updates_by_table(float* weights, size_t row_count, size_t column
                 }
                 continue;
             }
-            int32_t sums[STRIP_COLUMN_COUNT] = {0};
-            for (size_t group = 0; group < group_count; group++) {
-                const int32_t* entry = tables[group][patterns[row * group_count + group]];
-                for (size_t column = 0; column < STRIP_COLUMN_COUNT; column++) sums[column] += entry[column];
-            }
-            for (size_t column = 0; column < count; column++) strip[column] += (float)sums[column] * QUANTUM;
+            add_table_entries(strip, count, tables, patterns + row * group_count, group_count);
         }
     }
     free(tables);
@@ -135,7 +148,7 @@ bool add_updates(float* weights, size_t row_count, size_t column_count, size_t s
                  const StepBatch* batch) {
     double weight_limit = 1;
     for (size_t step = 0; step < batch->step_count; step++) weight_limit -= fabs(batch->coefficients[step]);
-    if (batch->step_count < GROUP_STEP_COUNT || row_count < MIN_TABLE_ROW_COUNT || weight_limit <= 0) {
+    if (batch->step_count < MIN_TABLE_STEP_COUNT || row_count < MIN_TABLE_ROW_COUNT || weight_limit <= 0) {
         return add_updates_by_step(weights, row_count, column_count, sign_offset, batch);
     }
     return add_updates_by_table(weights, row_count, column_count, sign_offset, batch, (float)weight_limit);

@@ -152,7 +152,8 @@ public final class Device implements Closeable {
   /**
    * Trains on the calling thread, retrying through failures, and returns the number of acked steps. It
    * returns after maxStepCount steps, once no note or budget is left, once the mayTrain callback returns
-   * false, and on stop, an interrupt or isCancelled. Other threads poll isCancelled too, so it must be quick.
+   * false, and on stop, an interrupt or isCancelled. Another thread polls isCancelled too, so it must not
+   * throw, and must be quick.
    */
   public int train(int maxStepCount, BooleanSupplier isCancelled) throws IOException {
     requirePositive("maxStepCount", maxStepCount);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 
 /** An append-only file of frames: a marker, the body's size, its CRC-32, and a MessagePack body. */
@@ -84,6 +85,9 @@ final class FrameFile {
     }
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       if (file.length() > sizeBytes) {
+        Logger.getLogger("splittune").warning(
+          "Dropping the incomplete or damaged end of " + path + ", from offset " + sizeBytes
+        );
         file.setLength(sizeBytes);
       }
       file.seek(sizeBytes);

@@ -17,7 +17,7 @@ final class Identity {
   private final String serialNumber;
   private final FrameFile file;
   private Message credential; // Has id, site and token. It is empty before the enrollment.
-  private String fileToken = ""; // Of the latest configured device credential. A renewal replaces only that one.
+  private String fileToken = ""; // The latest configured device token. A renewal replaces only that one.
   private String secretRequest = ""; // "enroll" or "renew" while there is a secret.
   private byte[] secret = new byte[0];
   private boolean isUnauthorized;

@@ -2,6 +2,7 @@ package org.splittune.client;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,6 +104,9 @@ final class JobRunner implements Closeable {
       throw isReset || mayEnroll || error.getCode().equals("wrong_job")
         ? client.createBackoff(error.getMessage())
         : error;
+    } catch (ClosedByInterruptException error) {
+      discardJob();
+      throw new RetryException("the thread was interrupted", 0, "");
     } catch (IOException | RuntimeException | Error error) {
       discardJob(); // The failure may have interrupted an update.
       throw error;

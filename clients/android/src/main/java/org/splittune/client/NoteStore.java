@@ -28,6 +28,7 @@ final class NoteStore {
   private long characterCount;
   private long lastSerialNumber;
   private int removalCount = -1; // Of the changes that removed a note. It is -1 until the header is read.
+  private boolean isFileUnknown; // A rewrite has failed, before or after it replaced the file.
   private boolean isClosed;
 
   NoteStore(Path path) throws IOException {
@@ -153,13 +154,13 @@ final class NoteStore {
           + " characters; remove old notes"
       );
     }
-    if (!removals.isEmpty()) {
+    if (!removals.isEmpty() || isFileUnknown) {
       List<Note> remaining = notes
         .stream()
         .filter(note -> !removals.contains(note))
         .collect(Collectors.toList());
       remaining.addAll(additions);
-      rewriteFile(remaining, removalCount + 1);
+      rewriteFile(remaining, removalCount + (removals.isEmpty() ? 0 : 1));
       notes.removeIf(removals::contains);
       removals.forEach(note -> notesById.remove(note.id).isRemoved = true);
       characterCount -= countCharacters(removals);
@@ -171,9 +172,11 @@ final class NoteStore {
 
   private void rewriteFile(List<Note> content, int newRemovalCount) throws IOException {
     Stream<Message> frames = content.stream().map(note -> createFrame(Collections.singleton(note)));
+    isFileUnknown = true;
     file.replaceFrames(
       Stream.concat(Stream.of(Message.of("format", FORMAT, "removals", newRemovalCount)), frames)
     );
+    isFileUnknown = false;
     removalCount = newRemovalCount;
   }
 

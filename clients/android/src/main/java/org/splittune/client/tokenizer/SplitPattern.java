@@ -16,7 +16,8 @@ final class SplitPattern {
     "\\t-\\r\\x20\\x85\\xA0\\u1680\\u2000-\\u200A\\u2028\\u2029\\u202F\\u205F\\u3000";
   private static final Pattern CLASS_ITEM = Pattern.compile("\\\\(?:[srnt]|p\\{[LN]\\})|[^\\\\\\[&]");
   private static final Pattern OTHER_ITEM = Pattern.compile(
-    "\\\\(?:[sSrnt]|p\\{[LN]\\})|\\(\\?(?:i?:|[!=])|\\((?!\\?)|\\{\\d+(?:,\\d+)?\\}(?![+?])|\\[\\^?|[^\\\\({.^$]"
+    "\\\\(?:[sSrnt]|p\\{[LN]\\})|\\(\\?(?:i?:|[!=])|\\((?!\\?)"
+      + "|\\{\\d+(?:,\\d+)?\\}(?![+?])|\\[\\^?|[^\\\\({.^$]"
   );
 
   private final Pattern pattern;
