@@ -10,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.FloatBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Paths;
@@ -161,8 +162,7 @@ public final class Driver {
 
   /** passes are float32 values. Returns plus and minus. */
   public static Object[] encodePasses(String passes, int hiddenSize, String encoding) {
-    float[] values = new float[passes.length() / 8];
-    Bytes.wrapArray(Hex.decode(passes)).asFloatBuffer().get(values);
+    FloatBuffer values = Bytes.wrapArray(Hex.decode(passes)).asFloatBuffer();
     return Stream.of(Encodings.encodePasses(values, hiddenSize, encoding))
       .map(Hex::toHexString)
       .toArray();

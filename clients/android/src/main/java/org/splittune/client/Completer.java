@@ -1,6 +1,7 @@
 package org.splittune.client;
 
 import java.io.IOException;
+import java.nio.FloatBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +44,12 @@ final class Completer {
     int[] inputs = Stream.concat(Stream.of(manifest.startOfTextId), tokenIds.stream())
       .mapToInt(Integer::intValue)
       .toArray();
-    float[] passes = state.bundle.graph.computePasses(state.front, Collections.singletonList(inputs), 0, 0);
+    FloatBuffer passes = state.bundle.graph.computePasses(
+      state.front,
+      Collections.singletonList(inputs),
+      0,
+      0
+    );
     byte[] activations = Encodings.encodePasses(passes, manifest.hiddenSize, Encodings.FLOAT16)[0];
     Message request = Message.of(
       "job_id",

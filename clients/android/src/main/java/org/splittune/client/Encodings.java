@@ -1,7 +1,8 @@
 package org.splittune.client;
 
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.FloatBuffer;
 
 /** The encodings of a step's passes (docs/protocol.md). */
 @SuppressWarnings("strictfp")
@@ -10,21 +11,45 @@ final strictfp class Encodings {
   static final String FLOAT16 = "float16";
   static final String INT14_10 = "int14_10";
   private static final int BLOCK_LENGTH = 16;
+  private static final int PLUS_BIT_COUNT = 14;
+  private static final int DIFFERENCE_BIT_COUNT = 10;
   private static final int INVALID_SCALE_INDEX = 255;
 
   private Encodings() {}
 
   /** Returns the fields `plus` and `minus` of passes, which is [2, tokenCount, hiddenSize]. */
-  static byte[][] encodePasses(float[] passes, int hiddenSize, String encoding) {
-    float[] plus = Arrays.copyOf(passes, passes.length / 2);
-    float[] minus = Arrays.copyOfRange(passes, plus.length, passes.length);
-    if (encoding.equals(FLOAT16)) {
-      return new byte[][] { encodeHalves(plus), encodeHalves(minus) };
+  static byte[][] encodePasses(FloatBuffer passes, int hiddenSize, String encoding) {
+    int passLength = passes.capacity() / 2;
+    int tokenCount = passLength / hiddenSize;
+    int blockCount = tokenCount * ((hiddenSize + BLOCK_LENGTH - 1) / BLOCK_LENGTH);
+    boolean isFloat16 = encoding.equals(FLOAT16);
+    ByteBuffer plus = Bytes.allocateBuffer(
+      isFloat16 ? 2 * passLength : blockCount * (1 + 2 * PLUS_BIT_COUNT)
+    );
+    ByteBuffer minus = Bytes.allocateBuffer(
+      isFloat16 ? 2 * passLength : blockCount * (1 + 2 * DIFFERENCE_BIT_COUNT)
+    );
+    FloatBuffer minusPass = passes.duplicate();
+    ((Buffer) minusPass).position(passLength);
+    float[] plusRow = new float[hiddenSize];
+    float[] minusRow = new float[hiddenSize];
+    for (int token = 0; token < tokenCount; token++) {
+      passes.get(plusRow);
+      minusPass.get(minusRow);
+      if (isFloat16) {
+        encodeHalves(plusRow, plus);
+        encodeHalves(minusRow, minus);
+        continue;
+      }
+      for (int index = 0; index < hiddenSize; index++) {
+        minusRow[index] -= plusRow[index];
+      }
+      for (int start = 0; start < hiddenSize; start += BLOCK_LENGTH) {
+        encodeBlock(plusRow, start, PLUS_BIT_COUNT, plus);
+        encodeBlock(minusRow, start, DIFFERENCE_BIT_COUNT, minus);
+      }
     }
-    for (int index = 0; index < plus.length; index++) {
-      minus[index] -= plus[index];
-    }
-    return new byte[][] { encodeRows(plus, hiddenSize, 14), encodeRows(minus, hiddenSize, 10) };
+    return new byte[][] { plus.array(), minus.array() };
   }
 
   static float decodeHalf(short half) {
@@ -37,8 +62,7 @@ final strictfp class Encodings {
     return half < 0 ? -magnitude : magnitude;
   }
 
-  private static byte[] encodeHalves(float[] values) {
-    ByteBuffer output = Bytes.allocateBuffer(2 * values.length);
+  private static void encodeHalves(float[] values, ByteBuffer output) {
     for (float value : values) {
       int exponent = Math.max(Math.getExponent(value), -14); // Subnormal halves have the spacing of -14.
       int significand = (int) Math.rint(Math.scalb(Math.abs(value), 10 - exponent));
@@ -49,52 +73,24 @@ final strictfp class Encodings {
           | (Float.isNaN(value) ? 0x7E00 : magnitude))
       );
     }
-    return output.array();
   }
 
-  private static byte[] encodeRows(float[] values, int hiddenSize, int bitCount) {
-    int blockSizeBytes = 1 + 2 * bitCount;
-    byte[] output = new byte[(values.length / hiddenSize)
-      * ((hiddenSize + BLOCK_LENGTH - 1) / BLOCK_LENGTH)
-      * blockSizeBytes];
-    int offset = 0;
-    for (int row = 0; row < values.length; row += hiddenSize) {
-      for (int start = row; start < row + hiddenSize; start += BLOCK_LENGTH, offset += blockSizeBytes) {
-        encodeBlock(
-          values,
-          start,
-          Math.min(start + BLOCK_LENGTH, row + hiddenSize),
-          bitCount,
-          output,
-          offset
-        );
-      }
-    }
-    return output;
-  }
-
-  private static void encodeBlock(
-    float[] values,
-    int start,
-    int end,
-    int bitCount,
-    byte[] output,
-    int offset
-  ) {
+  private static void encodeBlock(float[] values, int start, int bitCount, ByteBuffer output) {
+    int end = Math.min(start + BLOCK_LENGTH, values.length);
     int maxBits = 0; // Magnitudes have the order of their bits, in which NaN is last.
     for (int index = start; index < end; index++) {
       maxBits = Math.max(maxBits, Float.floatToRawIntBits(values[index]) & Integer.MAX_VALUE);
     }
     int scaleIndex = findScaleIndex(Float.intBitsToFloat(maxBits), (1 << (bitCount - 1)) - 1);
-    output[offset++] = (byte) scaleIndex;
+    output.put((byte) scaleIndex);
     float scale = getScale(scaleIndex);
     int pendingBits = 0;
     int pendingCount = 0;
-    for (int index = start; index < start + BLOCK_LENGTH && scaleIndex != INVALID_SCALE_INDEX; index++) {
+    for (int index = start; index < start + BLOCK_LENGTH; index++) {
       int code = index < end ? (int) Math.rint(values[index] / scale) : 0;
       pendingBits |= (code & ((1 << bitCount) - 1)) << pendingCount;
       for (pendingCount += bitCount; pendingCount >= 8; pendingCount -= 8, pendingBits >>>= 8) {
-        output[offset++] = (byte) pendingBits;
+        output.put((byte) pendingBits);
       }
     }
   }

@@ -2,6 +2,7 @@ package org.splittune.client;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -44,10 +45,11 @@ final class Graph {
   }
 
   /**
-   * Returns both passes, [2, tokenCount, hiddenSize]. notes has the input ids of each note, maxStepTokens at
-   * most.
+   * Returns both passes, [2, tokenCount, hiddenSize], valid until the next call. notes has the input ids of
+   * each note, maxStepTokens at most.
    */
-  float[] computePasses(Weights weights, List<int[]> notes, long seed, double epsilon) throws IOException {
+  FloatBuffer computePasses(Weights weights, List<int[]> notes, long seed, double epsilon)
+    throws IOException {
     int tokenCount = notes
       .stream()
       .mapToInt(note -> note.length)
@@ -87,9 +89,7 @@ final class Graph {
         .filter(value -> value != 0)
         .forEach(Graph::releaseValue);
     }
-    float[] passes = new float[output.capacity() / 4];
-    output.asFloatBuffer().get(passes);
-    return passes;
+    return output.asFloatBuffer();
   }
 
   private static native long createSession(ByteBuffer model) throws IOException;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,7 +113,12 @@ final class JobState {
     boolean usesBase =
       log.getStepCount() > 0 && seed >= (1 - manifest.getSetting("base_front_fraction")) * Hashes.SEED_COUNT;
     Graph.Weights weights = usesBase ? bundle.baseWeights::mapTensor : front;
-    float[] passes = bundle.graph.computePasses(weights, step.inputs, seed, manifest.getSetting("epsilon"));
+    FloatBuffer passes = bundle.graph.computePasses(
+      weights,
+      step.inputs,
+      seed,
+      manifest.getSetting("epsilon")
+    );
     String encoding = grant.getStrings("encodings").contains(Encodings.INT14_10)
       ? Encodings.INT14_10
       : Encodings.FLOAT16;

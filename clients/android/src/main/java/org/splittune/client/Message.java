@@ -16,6 +16,11 @@ import org.msgpack.value.ValueType;
 /** A MessagePack map with string keys: a body of the protocol, or a record on disk. */
 final class Message {
 
+  static {
+    // Selects the buffers that the library uses on Android. Its others crash a JVM on ARMv7 (journal/1740).
+    System.setProperty("msgpack.universal-buffer", "true");
+  }
+
   private final Map<Value, Value> fields;
 
   private Message(Map<Value, Value> fields) {
