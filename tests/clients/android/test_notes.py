@@ -49,8 +49,8 @@ def test_invalid_note_adds_nothing(open_device, text):
 
 def test_full_store_refuses_a_note(open_device):
     device = open_device()
-    for index in range(19):
-        device.addNotes([f"{index}" + "x" * 131_000] * 10)
+    for index in range(2):
+        device.addNotes([f"{index}" + "x" * 131_000] * 95)
     with pytest.raises(JavaError, match="store_full"):
         device.addNote("x" * 131_000)
 

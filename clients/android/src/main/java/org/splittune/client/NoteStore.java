@@ -18,8 +18,11 @@ import java.util.stream.Stream;
 final class NoteStore {
 
   // The notes are held in the application's heap.
-  static final int MAX_NOTE_COUNT = 200_000;
-  static final int MAX_CHARACTER_COUNT = 25_000_000;
+  private static final int MAX_NOTE_COUNT = 200_000;
+  private static final int MAX_CHARACTER_COUNT = 25_000_000;
+  // One frame makes an append atomic, but takes many times its size in the heap. Larger batches rewrite the
+  // file.
+  private static final int MAX_FRAME_CHARACTER_COUNT = 200_000;
   private static final String FORMAT = "android-notes-1";
 
   private final FrameFile file;
@@ -154,7 +157,7 @@ final class NoteStore {
           + " characters; remove old notes"
       );
     }
-    if (!removals.isEmpty() || isFileUnknown) {
+    if (!removals.isEmpty() || isFileUnknown || countCharacters(additions) > MAX_FRAME_CHARACTER_COUNT) {
       List<Note> remaining = notes
         .stream()
         .filter(note -> !removals.contains(note))
