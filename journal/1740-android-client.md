@@ -59,4 +59,8 @@ index the notes, and 0.2 to 0.4 s for a suggestion from them.
 It did not say that the encoding and the keys have byte counts in the payload hash, which characters are whitespace, what
 `device.step_tokens_sigma` is, how long a prompt may be, or which heartbeat interval applies before the first grant.
 
-SOAK
+## Kills
+
+Four clients trained for 4 minutes on three servers while they added and removed notes. They were killed 289 times at random moments, and the servers
+had 7 kills, 4 pauses and 2 kills of all. No added note was lost, and no removed one returned. `splittune verify` passed for the 4,345 steps, each
+digest equaled the Python client's, no note key occurred twice, and a Python replacement found no pass left.

@@ -41,12 +41,10 @@ install_in_system() {
     debian_packages=$1
     shift
     has_programs "$@" && return
-    if has_programs apt-get && [ "$(id -u)" = 0 ]; then
-        apt-get -qq update
-        DEBIAN_FRONTEND=noninteractive apt-get -qq install --yes --no-install-recommends $debian_packages >/dev/null
-    else
+    # Without --no-remove, a cross compiler would replace gcc-multilib.
+    has_programs apt-get && [ "$(id -u)" = 0 ] && apt-get -qq update && DEBIAN_FRONTEND=noninteractive \
+        apt-get -qq install --yes --no-remove --no-install-recommends $debian_packages >/dev/null ||
         echo "warning: skipping the tests that need $*; on Debian, run: sudo apt-get install $debian_packages" >&2
-    fi
 }
 
 install_in_venv etcd 'etcd-server etcd-client' etcd etcdctl
