@@ -194,7 +194,7 @@ def main() -> None:
     shutil.copytree(
         arguments.job_directory, directory / "job", ignore=shutil.ignore_patterns("pool.json", "secrets")
     )
-    create_secrets(directory / "job" / "secrets", has_signing_key=False)
+    create_secrets(directory / "job" / "secrets")
     asyncio.run(record_suite(arguments.suite, directory, arguments.seed))
     os.execv(sys.executable, [sys.executable, "-m", "tests.promise_audit.checker", str(directory)])
 
