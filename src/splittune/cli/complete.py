@@ -9,6 +9,8 @@ from typing import TYPE_CHECKING
 
 from splittune.cli._device_arguments import add_device_arguments
 from splittune.cli._values import add_weights_argument, parse_count, parse_positive_number
+from splittune.common.credentials import Role, read_credential
+from splittune.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from splittune.device import Completion
@@ -47,12 +49,17 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _complete_text(arguments: argparse.Namespace) -> "Completion":
     from splittune.device import Device, FrontRuntime
+    from splittune.device.data_directory import DataDirectory
+    from splittune.device.enrollment import CredentialStore
     from splittune.device.files import DirectoryLockedError
 
     runtime = FrontRuntime(arguments.bundle_directory) if arguments.bundle_directory else None
+    credential, serial_number = read_credential(arguments.credential), arguments.serial_number
 
     def run_device(data_directory: Path) -> "Completion":
-        with Device(arguments.url, arguments.credential, data_directory, runtime=runtime) as device:
+        with Device(
+            arguments.url, credential, data_directory, serial_number=serial_number, runtime=runtime
+        ) as device:
             return device.request_completion(
                 arguments.text, arguments.max_tokens, arguments.timeout_seconds or ..., arguments.weights
             )
@@ -62,5 +69,9 @@ def _complete_text(arguments: argparse.Namespace) -> "Completion":
             return run_device(arguments.data_directory)
         except DirectoryLockedError as error:
             logger.info("%s; rebuilding its front from the pool's history", error)
+        directory = DataDirectory(arguments.data_directory).credential_directory
+        credential = CredentialStore(directory, credential, serial_number).credential
+    if credential.role is Role.ENROLLMENT:  # A temporary directory would lose the new credential.
+        raise InvalidInputError("an enrollment token needs the --data-directory of an enrolled device")
     with tempfile.TemporaryDirectory(prefix="splittune-complete-") as temporary_directory:
         return run_device(Path(temporary_directory))

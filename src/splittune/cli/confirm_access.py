@@ -2,6 +2,8 @@
 
 import argparse
 
+import msgspec
+
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.protocol.control import SetAccessConfirmed
 
@@ -18,5 +20,5 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"Access is confirmed. Revoked devices: {len(rules.revoked_device_ids):,}; "
         f"paused or limited sites: {len(rules.site_steps_per_second):,}."
     )
-    print_result(arguments, rules, text)
+    print_result(arguments, msgspec.structs.replace(rules, enrollments=msgspec.UNSET), text)
     return 0

@@ -41,6 +41,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="adopt the pool's list of acks if it differs, as after restoring the pool from a backup",
     )
+    parser.add_argument(
+        "--renew-credential", action="store_true", help="first replace the credential with a new one"
+    )
     add_notes_arguments(parser, uses_ids=True)
 
 
@@ -72,6 +75,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         arguments.credential,
         arguments.data_directory,
         arguments.notes or (),
+        serial_number=arguments.serial_number,
         notes_format=get_notes_format(arguments),
         runtime=runtime,
         options=options,
@@ -87,6 +91,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         if is_paused:
             device.pause()
         signal.signal(signal.SIGUSR2, lambda *_: device.resume())
+        if arguments.renew_credential:
+            device.renew_credential()
         if arguments.steps == 0:
             device.synchronize()
         acked_step_count = device.train(arguments.steps, arguments.interval_seconds)

@@ -1,14 +1,14 @@
 """Issue credential files for one device, or for all devices in a CSV file."""
 
 import argparse
+import contextlib
 import json
-import unicodedata
 from collections import Counter
-from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from splittune.cli._notes_arguments import add_device_list_arguments, get_notes_format
-from splittune.common.errors import InvalidInputError
+from splittune.cli._operator import add_timeout_argument, open_job_client
+from splittune.cli._sites import reject_respelled_sites
 from splittune.common.names import normalize_name
 
 
@@ -30,24 +30,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="state that the ids from release 0.3.0 or earlier keep the sites of their old credentials",
     )
+    parser.add_argument(
+        "--url", action="append", help="a server of the pool; needed once the job has enrollment tokens"
+    )
+    add_timeout_argument(parser)
+    parser.set_defaults(credential=None)
     parser.add_argument("--json", action="store_true", help="print the summary and all paths as JSON")
     add_device_list_arguments(parser, uses_sites=True)
-
-
-def _reject_respelled_sites(device_sites: Mapping[str, str], enrolled_sites: Sequence[str]) -> None:
-    """A device cannot change its site, and a second spelling would escape the site's limit and pause."""
-
-    def fold_name(site: str) -> str:
-        return "".join(unicodedata.normalize("NFKC", site).casefold().split()).rstrip(".")
-
-    spellings = {fold_name(site): site for site in enrolled_sites}
-    accepted_sites = {*map(normalize_name, enrolled_sites)}  # Earlier releases accepted several spellings.
-    for device_id, site in device_sites.items():
-        if site not in accepted_sites and (other_site := spellings.setdefault(fold_name(site), site)) != site:
-            raise InvalidInputError(
-                f"{device_id=} has {site=}, which differs from site={other_site!r} only in case, width, "
-                "spaces or a final period; use one spelling for each site"
-            )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -56,15 +45,21 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.settings import JobDirectory
     from splittune.operations.enrollment import enroll_devices, read_enrolled_sites
 
-    secrets = SecretsDirectory(JobDirectory(arguments.job_directory).secrets_directory)
+    job = JobDirectory(arguments.job_directory)
+    secrets = SecretsDirectory(job.secrets_directory)
     if arguments.csv:
         device_sites = read_device_sites(arguments.csv, get_notes_format(arguments), arguments.site or "")
     else:
         device_sites = dict.fromkeys(arguments.device_id, arguments.site or "")
-    _reject_respelled_sites(device_sites, read_enrolled_sites(secrets))
-    paths = enroll_devices(
-        secrets, device_sites, arguments.output_directory, are_sites_confirmed=arguments.confirm_sites
-    )
+    reject_respelled_sites(device_sites, read_enrolled_sites(secrets))
+    with open_job_client(arguments, job) if arguments.url else contextlib.nullcontext() as client:
+        paths = enroll_devices(
+            secrets,
+            device_sites,
+            arguments.output_directory,
+            are_sites_confirmed=arguments.confirm_sites,
+            client=client,
+        )
 
     site_counts = Counter(device_sites.values())
     if arguments.json:

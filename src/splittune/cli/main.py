@@ -28,7 +28,8 @@ from splittune.common.logs import configure_logging
 # Each subcommand appears once, in the order of `splittune --help`.
 COMMAND_GROUPS = {
     "Try it": "demo up generate-notes",
-    "Set up a job": "prepare enroll create-pool doctor compile-kernels",
+    "Set up a job": "prepare create-pool doctor compile-kernels",
+    "Enroll devices": "enroll issue-enrollment-token enrollment-tokens move-device reset-device",
     "Train": "serve device",
     "Use the model": "export evaluate complete checkpoints pin",
     "Watch and control a pool": "status pause resume extend revoke limit-site check-removal",

@@ -21,6 +21,7 @@ class Role(StrEnum):
     DEVICE = "device"
     OPERATOR = "operator"
     MONITOR = "monitor"  # Reads status and metrics only.
+    ENROLLMENT = "enrollment"  # Only obtains a device's credential.
 
 
 class Credential(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,6 +33,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
     role: Role
     token: str
     ca_certificate: str  # PEM
+    generation: int = 0  # See `protocol.enrollment`. Above 0 if the pool has issued the credential.
 
     @property
     def authorization(self) -> str:

@@ -33,6 +33,7 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     role: Role
     id: str
     site: str = ""
+    generation: int = 0  # See `protocol.enrollment`.
 
 
 class Ticket(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -58,7 +59,9 @@ class Signer:
         return _compute_signature(self._note_key, device_id.encode())
 
     def sign_token(self, identity: Identity) -> str:
-        return base64.b64encode(_sign_claims(self._token_key, identity)).decode()
+        # Without a generation, the token equals that of releases before 0.4.0, whose pass markers it keys.
+        claims = msgspec.structs.astuple(identity)[: None if identity.generation else -1]
+        return base64.b64encode(_sign_claims(self._token_key, claims)).decode()
 
     def verify_token(self, token: str) -> Identity:
         """Return the identity in token, which excludes the `Bearer ` prefix. Raises InvalidTokenError."""
@@ -83,7 +86,7 @@ def _compute_signature(key: bytes, message: bytes) -> bytes:
     return hmac.new(key, message, "sha256").digest()[:_SIGNATURE_SIZE_BYTES]
 
 
-def _sign_claims(key: bytes, claims: msgspec.Struct) -> bytes:
+def _sign_claims(key: bytes, claims: object) -> bytes:
     message = bytes([_FORMAT_VERSION]) + msgspec.msgpack.encode(claims)
     return message + _compute_signature(key, message)
 

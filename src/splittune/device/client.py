@@ -32,9 +32,11 @@ from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     Ack,
     BeginRequest,
+    EnrollRequest,
     Grant,
     HistoryPage,
     HistoryRequest,
+    IssuedCredential,
     JobDescription,
     Prediction,
     PredictRequest,
@@ -42,6 +44,7 @@ from splittune.protocol.messages import (
     RefusalCause,
     Rejection,
     RejectionCause,
+    RenewRequest,
 )
 
 _MIN_BACKOFF_SECONDS = 0.1
@@ -66,7 +69,7 @@ _MAX_DAMAGED_DOWNLOAD_COUNT = 10  # Behind a load balancer, one URL stands for s
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
-    Grant | Ack | HistoryPage | Prediction | JobDescription | Refusal | Rejection
+    Grant | Ack | HistoryPage | Prediction | JobDescription | IssuedCredential | Refusal | Rejection
 )
 
 logger = logging.getLogger(__name__)
@@ -87,6 +90,10 @@ class RejectedError(SplittuneError):
     def __init__(self, message: str, cause: RejectionCause) -> None:
         super().__init__(message)
         self.cause = cause
+
+
+class UnknownRequestError(SplittuneError):
+    """The pool runs a release that lacks the request."""
 
 
 class DeviceClient:
@@ -131,6 +138,19 @@ class DeviceClient:
             )
         self.connection.servers.set_announced_urls(job.server_urls)
         return job
+
+    def request_credential(
+        self, request: EnrollRequest | RenewRequest, bearer: Credential
+    ) -> IssuedCredential:
+        name = "enroll" if isinstance(request, EnrollRequest) else "renew"
+        response = self._send_request(
+            name, msgspec.msgpack.encode(request), {"Authorization": bearer.authorization}
+        )
+        if response.status == HTTPStatus.NOT_FOUND:
+            raise UnknownRequestError(
+                f"{self.request_url} has no /v1/{name}; upgrade the pool to release 0.4.0"
+            )
+        return self._decode_reply(response, IssuedCredential)
 
     def record_progress(self) -> None:
         """Call where an operation has advanced and can resume. Raises RetryableError unless it may go on."""

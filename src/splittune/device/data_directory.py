@@ -4,6 +4,7 @@
 |-----------------|--------------------------------------------------------------------|
 | `lock`          | Locked by the running device                                       |
 | `job.json`      | The `JobDescription` of the job that the device last followed      |
+| `credentials/`  | Those that a pool has issued, and the secret of a pending request  |
 | `notes.sqlite`  | The notes of `Device.add_notes`, which all jobs use                |
 | `job-ID/`       | Logs, snapshot and last ticket; kept when the job is replaced      |
 | `job-ID/bundle` | The downloaded bundle                                              |
@@ -28,6 +29,10 @@ class DataDirectory:
     @property
     def note_store_path(self) -> Path:
         return self.path / "notes.sqlite"
+
+    @property
+    def credential_directory(self) -> Path:
+        return self.path / "credentials"
 
     def get_state_directory(self, job_id: str) -> Path:
         return self.path / f"job-{quote(job_id, safe='')}"

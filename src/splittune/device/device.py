@@ -14,11 +14,12 @@ from types import EllipsisType
 from typing import Self, TypeVar
 
 from splittune.common.checked_file import DamagedFileError
-from splittune.common.credentials import Credential, Role, read_credential
+from splittune.common.credentials import Credential, read_credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
 from splittune.device.data_directory import DataDirectory
 from splittune.device.download import download_bundle, find_missing_files
+from splittune.device.enrollment import CredentialStore
 from splittune.device.files import lock_directory
 from splittune.device.note_source import NoteSource, normalize_note_ids, normalize_texts, validate_text
 from splittune.device.note_store import NoteStore
@@ -70,6 +71,7 @@ class Device:
         data_directory: str | os.PathLike[str],
         notes: str | os.PathLike[str] | Iterable[str] = (),
         *,
+        serial_number: str | None = None,
         notes_format: NotesFormat = DEFAULT_NOTES_FORMAT,
         runtime: FrontRuntime | None = None,
         options: DeviceOptions | None = None,
@@ -77,13 +79,12 @@ class Device:
     ) -> None:
         """notes is a list of texts or the path of a notes file. runtime replaces the bundle download.
 
+        If credential is an enrollment token, the first call redeems it with serial_number.
         state replaces the notes, the front and the ack log in the job of runtime, for load generators.
         """
         if not isinstance(credential, Credential):
             credential = read_credential(Path(credential))
-        if credential.role is not Role.DEVICE:
-            raise InvalidInputError(f"credential has role={credential.role}; expected {Role.DEVICE}")
-        self._credential = credential
+        self._marker_secret = credential.token.encode()
         self._options = options or DeviceOptions()
         self._directory = DataDirectory(Path(data_directory))
         self._lock = threading.RLock()  # Held during each attempt.
@@ -95,6 +96,10 @@ class Device:
         self._closed_step_count = 0  # Of the previous session, while the next one is being opened.
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
+            self._credentials = CredentialStore(
+                self._directory.credential_directory, credential, serial_number
+            )
+            credential = self._credentials.credential
             self._store = NoteStore(self._directory.note_store_path, sync_writes=self._options.sync_writes)
             self._notes = NoteSource(notes, notes_format, self._directory.path, self._store)
             self._recorder = EventRecorder(credential.id, self._options)
@@ -256,6 +261,16 @@ class Device:
         )
         return self.step_count
 
+    def renew_credential(self, timeout_seconds: _Timeout = ...) -> None:
+        """Replace the credential with a new one, which data_directory keeps. The pool rejects the old one.
+
+        timeout_seconds applies as in `synchronize`. After an error, the next call continues the renewal.
+        """
+        with self._lock:
+            self._check_open()
+            self._credentials.start_request()
+        self._retry_operation(lambda _: None, timeout_seconds)
+
     def warm_up(self) -> None:
         """Index the notes and allocate buffers, which the first step would otherwise do. Uses no network."""
         with self._lock:
@@ -364,22 +379,33 @@ class Device:
             client.sequence, client.due_time = self.step_count + 1, due_time
             client.max_timeout_seconds = deadline - time.monotonic()
             client.should_continue = should_continue
-            if self._has_job_changed or self._session is None or self._session.runtime.is_damaged:
-                self._follow_job()
-                client.sequence, self._has_job_changed = self.step_count + 1, False
-            if self._needs_server_list:
-                client.get_job()
-                self._needs_server_list = False
-            assert self._session is not None
+            self._credentials.finish_request(client)
             try:
-                return operation(self._session)
-            except DamagedFileError as error:
-                client.raise_with_backoff(str(error))
+                return self._run_operation(operation)
             except RejectedError as error:
-                if error.cause is not RejectionCause.WRONG_JOB:
+                if error.cause is not RejectionCause.UNAUTHORIZED or not self._credentials.has_token:
                     raise
-                self._has_job_changed = True
+                self._credentials.start_request()  # The operator may have reset the device.
                 client.raise_with_backoff(str(error))
+
+    def _run_operation(self, operation: Callable[[JobSession], _Result]) -> _Result:
+        client = self._client
+        if self._has_job_changed or self._session is None or self._session.runtime.is_damaged:
+            self._follow_job()
+            client.sequence, self._has_job_changed = self.step_count + 1, False
+        if self._needs_server_list:
+            client.get_job()
+            self._needs_server_list = False
+        assert self._session is not None
+        try:
+            return operation(self._session)
+        except DamagedFileError as error:
+            client.raise_with_backoff(str(error))
+        except RejectedError as error:
+            if error.cause is not RejectionCause.WRONG_JOB:
+                raise
+            self._has_job_changed = True
+            client.raise_with_backoff(str(error))
 
     def _refresh_server_list(self) -> None:
         """Fetch and save the pool's URLs if a grant announced a change. A failure waits for the next ack."""
@@ -438,11 +464,11 @@ class Device:
         directory = self._directory.get_state_directory(runtime.manifest.job_id)
 
         def open_state() -> DeviceState:
-            device_id, secret = self._credential.id, self._credential.token.encode()
+            device_id, secret = self._credentials.credential.id, self._marker_secret
             return state or FrontState(directory, runtime, device_id, self._options, self._notes, secret)
 
         self._session = JobSession(
-            open_state, runtime, self._credential, self._client, self._recorder, self._options
+            open_state, runtime, self._credentials.credential, self._client, self._recorder, self._options
         )
         logger.info("Opened job %s with step_count=%d", self.job_id, self.step_count)
 

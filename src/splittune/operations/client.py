@@ -26,6 +26,7 @@ from splittune.protocol.connection import (
     UntrustedServerError,
 )
 from splittune.protocol.control import Command, SetAccessConfirmed
+from splittune.protocol.enrollment import EnrollmentToken, EnrollmentTokenList
 from splittune.protocol.messages import Ack, HistoryPage, Refusal, Rejection, WeightKind
 from splittune.protocol.operator import (
     MAX_STEP_RECORDS_PER_REQUEST,
@@ -250,9 +251,12 @@ class OperatorClient:
         return self._request_json("GET", f"/device?{urlencode({'device_id': device_id})}", DeviceStatus)
 
     def find_unseen_devices(self, device_ids: list[str]) -> list[str]:
-        """Return those of device_ids that have no acked step in this job."""
+        """Return those of device_ids that have neither an acked step in this job nor an enrollment."""
         body = msgspec.json.encode(DeviceList(device_ids))
         return self._request_json("POST", "/unseen-devices", DeviceList, body).device_ids
+
+    def list_enrollment_tokens(self) -> list[EnrollmentToken]:
+        return self._request_json("GET", "/enrollment-tokens", EnrollmentTokenList).tokens
 
     def get_access_rules(self) -> AccessRules:
         return self._request_json("GET", "/access-rules", AccessRules)

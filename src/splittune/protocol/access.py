@@ -1,4 +1,4 @@
-"""Revocations and site limits, as a successor job inherits them together with the credentials."""
+"""Revocations, site limits and enrollments, as a successor job inherits them with the credentials."""
 
 import hashlib
 from pathlib import Path
@@ -20,6 +20,7 @@ class AccessRules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     is_confirmed: bool = True  # False: the rules may be incomplete, so the pool serves no device.
     # The predecessors of source_job_id, oldest first. Only the rules that a job starts with have them.
     earlier_job_ids: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    enrollments: bytes | msgspec.UnsetType = msgspec.UNSET  # See `Enrollments.export_state`.
 
     @property
     def predecessor_ids(self) -> tuple[str, ...]:

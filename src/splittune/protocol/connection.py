@@ -107,6 +107,10 @@ class PoolConnection:
         self._tls_sessions: dict[str, ssl.SSLSession] = {}  # By URL: servers do not share ticket keys.
         self._has_saved_session = False  # Of the current socket.
 
+    def set_credential(self, credential: Credential) -> None:
+        """credential must be of the same pool."""
+        self._headers["Authorization"] = credential.authorization
+
     def select_server(self, url: str) -> None:
         """Send later requests to url."""
         if (url := normalize_url(url)) != self.url:

@@ -20,6 +20,7 @@ from splittune.protocol.checkpoint_catalog import (
     SavedCheckpoint,
     build_pin_catalog,
 )
+from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.messages import WeightKind
 
 # Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
@@ -113,7 +114,7 @@ CatalogCommand = (
     | AddGeneration
     | DropGeneration
 )
-Command = (
+ControlCommand = (
     SetPaused
     | SetTokenBudget
     | SetRevoked
@@ -123,6 +124,7 @@ Command = (
     | RecordRollback
     | CatalogCommand
 )
+Command = ControlCommand | EnrollmentCommand
 
 
 class JobControl(msgspec.Struct, frozen=True, kw_only=True):
@@ -167,7 +169,7 @@ def normalize_control(control: JobControl) -> JobControl:
     return replace(control, revoked_device_ids=revoked_device_ids, site_steps_per_second=limits)
 
 
-def apply_command(control: JobControl, command: Command, version: int) -> JobControl:
+def apply_command(control: JobControl, command: ControlCommand, version: int) -> JobControl:
     """Return the job state after command, which the round that produces version contains."""
     if isinstance(command, RecordRollback):
         return _record_rollback(control, command, version)
@@ -188,14 +190,14 @@ def apply_command(control: JobControl, command: Command, version: int) -> JobCon
     return replace(control, command_versions=command_versions | dict.fromkeys(sorted(keys), version))
 
 
-def is_command_in_effect(control: JobControl, command: Command) -> bool:
+def is_command_in_effect(control: JobControl, command: ControlCommand) -> bool:
     """Return whether control has every value that command sets."""
     if isinstance(command, SetRevoked):
         return all((name in control.revoked_device_ids) == command.is_revoked for name in command.device_ids)
     return not describe_conflict(control, command) and _set_values(control, command) == control
 
 
-def describe_conflict(control: JobControl, command: Command) -> str:
+def describe_conflict(control: JobControl, command: ControlCommand) -> str:
     """Return why the catalog refuses command, or an empty string."""
     catalog, pinned = get_catalog(control), control.pinned_checkpoint
     match command:
@@ -237,7 +239,7 @@ def get_access_version(control: JobControl) -> int:
     return control.command_versions.get(access_key, 0)
 
 
-def get_value_keys(command: Command) -> list[str]:
+def get_value_keys(command: ControlCommand) -> list[str]:
     match command:
         case SetRevoked(device_ids):
             return [f"device:{device_id}" for device_id in device_ids]
@@ -253,7 +255,7 @@ def get_value_keys(command: Command) -> list[str]:
             return [str(command.__struct_config__.tag)]
 
 
-def _set_values(control: JobControl, command: Command) -> JobControl:
+def _set_values(control: JobControl, command: ControlCommand) -> JobControl:
     match command:
         case SetPaused(is_paused):
             return replace(control, is_paused=is_paused)

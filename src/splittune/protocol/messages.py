@@ -2,6 +2,8 @@
 
 | Request                           | Body             | 200 response           |
 |-----------------------------------|------------------|------------------------|
+| `POST /v1/enroll`                 | `EnrollRequest`  | `IssuedCredential`     |
+| `POST /v1/renew`                  | `RenewRequest`   | `IssuedCredential`     |
 | `GET /v1/job`                     |                  | `JobDescription`       |
 | `GET /v1/bundle/NAME` (`Range`)   |                  | the file               |
 | `POST /v1/begin`                  | `BeginRequest`   | `Grant` or `Ack`       |
@@ -93,6 +95,24 @@ class PredictRequest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     last_ticket: bytes = b""  # As in `BeginRequest`.
 
 
+class EnrollRequest(msgspec.Struct, frozen=True, kw_only=True):
+    """Its bearer token is an enrollment token."""
+
+    serial_number: str
+    secret: bytes  # Random, and the same in each retry.
+
+
+class RenewRequest(msgspec.Struct, frozen=True, kw_only=True):
+    secret: bytes
+
+
+class IssuedCredential(msgspec.Struct, frozen=True, kw_only=True, tag="credential"):
+    id: str
+    site: str
+    token: str
+    generation: int
+
+
 class Grant(msgspec.Struct, frozen=True, kw_only=True, tag="grant"):
     seed: int
     ticket: bytes
@@ -178,6 +198,10 @@ class RejectionCause(StrEnum):
     WRONG_BASE = "wrong_base"
     BEHIND = "behind"  # The device downloads its history and replays it.
     DIVERGED = "diverged"  # The device's list is not a prefix of the pool's.
+    ENROLLMENT_EXPIRED = "enrollment_expired"
+    ENROLLMENT_REVOKED = "enrollment_revoked"
+    ENROLLMENT_EXHAUSTED = "enrollment_exhausted"
+    DEVICE_ID_IN_USE = "device_id_in_use"
     CONFLICT = "conflict"  # Operator API only: another command has set the same value.
 
 

@@ -11,7 +11,8 @@
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
-| `POST /unseen-devices` with a `DeviceList`  | those without an acked step, linearizable            |
+| `POST /unseen-devices` with a `DeviceList`  | those without a step or an enrollment, linearizable  |
+| `GET /enrollment-tokens`                    | `EnrollmentTokenList`, linearizable                  |
 | `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /job-checksums`                        | the SHA-256 of the files that checksums.json covers  |
@@ -123,3 +124,4 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True):
     acked_step_count: int
     recent_acks: list[Ack]  # Ascending sequences. Empty for a monitor.
     recent_loss: float | None  # Token-weighted mean over the recent steps.
+    assigned_site: str | None = None  # By an enrollment or a move. It overrides the credential's.

@@ -40,11 +40,22 @@ class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True, gc=Fals
     device_id: str
     device_key: int
     site: str
+    generation: int = 0  # Of its credential.
 
 
 def build_caller(identity: Identity) -> Caller:
     site = normalize_name(identity.site)  # Release 0.1.0 issued sites as given.
-    return Caller(device_id=identity.id, device_key=derive_device_key(identity.id), site=site)
+    return Caller(
+        device_id=identity.id,
+        device_key=derive_device_key(identity.id),
+        site=site,
+        generation=identity.generation,
+    )
+
+
+def build_replacement_rejection(caller: Caller) -> RequestError:
+    message = f"a renewal or a reset has replaced this credential of device_id={caller.device_id!r}"
+    return build_rejection(RejectionCause.UNAUTHORIZED, message)
 
 
 class Upload(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

@@ -30,6 +30,7 @@ from splittune.replication.member import Member
 from splittune.server.api.backup_api import BackupApi
 from splittune.server.api.dashboard import build_dashboard_routes
 from splittune.server.api.device_api import DeviceApi
+from splittune.server.api.enrollment_api import EnrollmentApi
 from splittune.server.api.metrics import build_metrics_route
 from splittune.server.api.operator_api import OperatorApi
 from splittune.server.certificate_watcher import watch_certificate
@@ -185,6 +186,7 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
 def _build_application(services: Services, device_api: DeviceApi) -> web.Application:
     application = web.Application()
     application.add_routes(device_api.build_routes())
+    application.add_routes(EnrollmentApi(services).build_routes())
     application.add_routes(OperatorApi(services).build_routes())
     application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
     application.add_routes(BackupApi(services).build_routes())

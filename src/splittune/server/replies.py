@@ -20,6 +20,7 @@ from splittune.server.interface import Caller, RequestError, build_refusal, buil
 
 REQUEST_ERRORS = (RequestError, InvalidInputError, PoolUnavailableError, MetadataUnavailableError, OSError)
 MAX_COMMAND_BYTES = 8 << 20
+MAX_ENROLLMENT_BODY_BYTES = 2_048
 HTTP_SERVER_OPTIONS: dict[str, Any] = {
     "access_log": None,
     "auto_decompress": False,  # A compressed body could exceed its Content-Length without bound.
@@ -41,6 +42,10 @@ _REJECTION_STATUSES = {
     RejectionCause.WRONG_BASE: 409,
     RejectionCause.BEHIND: 409,
     RejectionCause.DIVERGED: 409,
+    RejectionCause.ENROLLMENT_EXPIRED: 403,
+    RejectionCause.ENROLLMENT_REVOKED: 403,
+    RejectionCause.ENROLLMENT_EXHAUSTED: 403,
+    RejectionCause.DEVICE_ID_IN_USE: 409,
     RejectionCause.CONFLICT: 409,
 }
 _MAX_CACHED_TOKEN_COUNT = 16_384

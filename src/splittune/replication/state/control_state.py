@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from splittune.common.names import normalize_name
 from splittune.protocol.control import (
-    Command,
+    ControlCommand,
     JobControl,
     SetRevoked,
     apply_command,
@@ -35,7 +35,7 @@ class ControlState:
             self._add_id(device_id)
         self._store_values(msgspec.msgpack.decode(encoded_control, type=JobControl))
 
-    def apply_command(self, command: Command, version: int) -> None:
+    def apply_command(self, command: ControlCommand, version: int) -> None:
         """Apply command to the part of the state that it can read or change."""
         named_ids = command.device_ids if isinstance(command, SetRevoked) else []
         old_ids = {device_id for device_id in named_ids if device_id in self._stored_ids}

@@ -1,4 +1,4 @@
-"""The replicated state other than the weights: sessions, counters and job control.
+"""The replicated state other than the weights: sessions, counters, job control and enrollments.
 
 Every member applies the same encoded updates in the same order, so ledgers of one version are equal
 byte for byte.
@@ -16,6 +16,7 @@ from splittune.common.isolation import isolate_failure
 from splittune.protocol.access import AccessRules
 from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
 from splittune.protocol.control import Command, JobControl
+from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.identifiers import extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
@@ -24,6 +25,7 @@ from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.history_files import compute_key_offsets
 from splittune.replication.state.branch_tags import BranchTags
 from splittune.replication.state.control_state import ControlState
+from splittune.replication.state.enrollments import Enrollments
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
 
@@ -64,8 +66,9 @@ class _State(msgspec.Struct, array_like=True):
     summary: _Summary
     sessions: memoryview
     statistics: bytes = b""  # Absent in release 0.1.0.
-    branch_tags: bytes = b""  # This and the next are absent before release 0.4.0.
+    branch_tags: bytes = b""  # This and the following are absent before release 0.4.0.
     last_steps: bytes = b""  # Sessions have neither keys nor tags.
+    enrollments: bytes = b""
 
 
 class Ledger:
@@ -87,6 +90,7 @@ class Ledger:
         self._control = ControlState(msgspec.msgpack.encode(control, order="deterministic"))
         self._sessions = SessionTable()
         self._branch_tags = BranchTags()
+        self.enrollments = Enrollments(self._has_steps, rules.enrollments or b"")
 
     @property
     def last_records(self) -> StepRecords:
@@ -152,6 +156,9 @@ class Ledger:
         record: np.void = np.frombuffer(self._sessions.get_session(device_key), STEP_RECORD_DTYPE, 1)[0]
         return record if record["sequence"] else None
 
+    def _has_steps(self, device_key: int) -> bool:
+        return self.get_last_record(device_key) is not None
+
     def has_foreign_tag(self, steps: StoredSteps) -> npt.NDArray[np.bool_]:
         """Return whether another history has committed each step. Unknown, and False, after step_count."""
         is_foreign: npt.NDArray[np.bool_] = steps.step_numbers <= self.step_count
@@ -214,7 +221,10 @@ class Ledger:
             summary.generated_token_count += update.generated_token_count
             summary.update_count += 1
         for command in update.commands:
-            self._control.apply_command(command, summary.version)
+            if isinstance(command, EnrollmentCommand):
+                self.enrollments.apply_command(command, summary.version)
+            else:
+                self._control.apply_command(command, summary.version)
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         return records
@@ -251,6 +261,7 @@ class Ledger:
         is_large = len(sessions) >= 1 << 16  # MessagePack then has a length of 32 bits.
         state = _State(summary, sessions[:0] if is_large else sessions)
         state.branch_tags, state.last_steps = self._branch_tags.content, self.last_steps.encode()
+        state.enrollments = self.enrollments.export_state()
         with isolate_failure("exporting the training statistics"):
             state.statistics = self.statistics.export_state()
         encoded = msgspec.msgpack.encode(state)
@@ -279,6 +290,7 @@ class Ledger:
         self._control, self._summary.encoded_control = ControlState(self._summary.encoded_control), b""
         self._sessions = table
         self._branch_tags = BranchTags(decoded.branch_tags)
+        self.enrollments = Enrollments(self._has_steps, decoded.enrollments)
         self.last_steps = (
             StoredSteps.decode(decoded.last_steps) if decoded.last_steps else _find_last_steps(sessions)
         )
@@ -287,6 +299,7 @@ class Ledger:
 
     def compute_digest(self) -> bytes:
         summary = msgspec.msgpack.encode(self._summary) + self._branch_tags.content
+        summary += self.enrollments.compute_digest()
         return compute_checksum(summary + self._control.compute_digest() + self._sessions.compute_digest())
 
 

@@ -34,6 +34,7 @@ from splittune.server.interface import (
     Upload,
     build_refusal,
     build_rejection,
+    build_replacement_rejection,
 )
 from splittune.server.statistics.counters import ServerStatistics
 
@@ -75,20 +76,34 @@ class StepService:
         self._announced_servers = AnnouncedServers()
         scheduler.round_observers.append(self._record_round)
 
-    async def check_access(self, caller: Caller) -> None:
+    async def check_access(self, caller: Caller, *, checks_generation: bool = True) -> None:
         """Deny access only from a ledger that was current during this call, since a device then stops."""
         control = self._member.ledger.control
-        if caller.device_id in control.revoked_device_ids or control.is_access_unconfirmed:
+        is_replaced = checks_generation and self._is_credential_replaced(caller)
+        if is_replaced or caller.device_id in control.revoked_device_ids or control.is_access_unconfirmed:
             await self._current_ledger.wait_for_call()
             control = self._member.ledger.control
         if caller.device_id in control.revoked_device_ids:
             raise build_rejection(RejectionCause.REVOKED, f"device_id={caller.device_id!r} is revoked")
+        if is_replaced:  # Generations only rise.
+            raise build_replacement_rejection(caller)
         if control.is_access_unconfirmed or self.rollback_detector.has_uncommitted_evidence:
             raise build_default_refusal(RefusalCause.PAUSED)
+
+    def assign_site(self, caller: Caller) -> Caller:
+        """Return caller with the site to which an operator has moved it, if any."""
+        _, site = self._member.ledger.enrollments.get_generation_and_site(caller.device_key)
+        return caller if site in (None, caller.site) else msgspec.structs.replace(caller, site=site)
+
+    def _is_credential_replaced(self, caller: Caller) -> bool:
+        return (
+            caller.generation < self._member.ledger.enrollments.get_generation_and_site(caller.device_key)[0]
+        )
 
     async def begin_step(
         self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None
     ) -> Permit | Ack:
+        caller = self.assign_site(caller)
         if ack := await self._check_step(caller, sequence, chain_hash, last_ticket):
             # A process that has had this step's grant may only have lost the ack.
             if last_ticket is None:
@@ -106,7 +121,7 @@ class StepService:
 
     async def submit_step(self, caller: Caller, upload: Upload) -> Receipt:
         """Concurrent attempts share one pending step, so reusing a ticket takes no memory or compute."""
-        ticket = upload.ticket
+        caller, ticket = self.assign_site(caller), upload.ticket
         if ack := await self._check_step(caller, ticket.sequence, ticket.chain_hash, ticket):
             self._detect_conflict(caller, ack, upload.payload_hash)
             return Receipt(ack=ack)

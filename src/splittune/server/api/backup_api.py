@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 from aiohttp import web
 
 from splittune.job.checksums import compute_job_checksums
@@ -33,12 +34,13 @@ class BackupApi:
 
     async def _get_access_rules(self, request: web.Request) -> web.StreamResponse:
         await self._services.member.wait_until_current()
-        control = self._services.member.ledger.control
+        control, enrollments = self._services.member.ledger.control, self._services.member.ledger.enrollments
         rules = AccessRules(
             source_job_id=self._services.settings.job_id,
             revoked_device_ids=frozenset(control.revoked_device_ids),
             site_steps_per_second=control.site_steps_per_second,
             is_confirmed=not control.is_access_unconfirmed,
+            enrollments=enrollments.export_state(is_for_successor=True) or msgspec.UNSET,
         )
         return encode_response(rules, is_json=True)
 

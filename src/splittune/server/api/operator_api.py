@@ -18,6 +18,7 @@ from splittune.protocol.control import (
     AddGeneration,
     AdvanceGenerationTimer,
     Command,
+    ControlCommand,
     DeleteCheckpoint,
     DropGeneration,
     NameCheckpoint,
@@ -32,6 +33,7 @@ from splittune.protocol.control import (
     get_value_keys,
     is_command_in_effect,
 )
+from splittune.protocol.enrollment import EnrollmentCommand, EnrollmentTokenList
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import RejectionCause, WeightKind
 from splittune.protocol.operator import (
@@ -54,6 +56,7 @@ from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.replication.member import Member
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import ExportQueue, stream_bytes, stream_file
+from splittune.server.api.enrollment_api import normalize_enrollment_command
 from splittune.server.api.progress import report_progress, send_heartbeat
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
@@ -166,6 +169,8 @@ def decode_command(body: bytes) -> Command:
     command: Command = _decode_body(body, Command, "a valid command")
     if command.after_version is None or not 0 <= command.after_version <= _MAX_INTEGER:
         raise InvalidInputError(f"after_version={command.after_version} must be a version from GET /version")
+    if isinstance(command, EnrollmentCommand):
+        return normalize_enrollment_command(command)
     match command:
         case SetTokenBudget(token_budget) if not 1 <= token_budget <= _MAX_INTEGER:
             raise InvalidInputError(f"token_budget={token_budget} must be between 1 and {_MAX_INTEGER}")
@@ -217,6 +222,7 @@ class OperatorApi:
             ("GET", "/acks", self._get_acks),
             ("GET", "/device", self._get_device),
             ("GET", "/history-holders", self._get_history_holders),
+            ("GET", "/enrollment-tokens", self._get_enrollment_tokens),
             ("POST", "/unseen-devices", self._find_unseen_devices),
             ("POST", "/commands", self._execute_command),
             ("POST", "/shrink", self._shrink_pool),
@@ -391,8 +397,14 @@ class OperatorApi:
             acked_step_count=acks[-1].sequence if acks else 0,
             recent_acks=acks if identity.role is Role.OPERATOR else [],
             recent_loss=compute_mean_loss(records) if acks else None,
+            assigned_site=services.member.ledger.enrollments.get_generation_and_site(device_key)[1],
         )
         return encode_response(status, is_json=True)
+
+    async def _get_enrollment_tokens(self, request: web.Request) -> web.Response:
+        member = self._services.member
+        await member.wait_until_current()
+        return encode_response(EnrollmentTokenList(member.ledger.enrollments.tokens), is_json=True)
 
     async def _find_unseen_devices(self, request: web.Request) -> web.Response:
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
@@ -405,8 +417,11 @@ class OperatorApi:
             ),
         )
         await self._services.member.wait_until_current()
-        sequences = self._services.member.ledger.get_sessions(keys)["record"]["sequence"]
-        unseen_ids = [device_ids[index] for index in np.flatnonzero(sequences == 0)]
+        ledger = self._services.member.ledger
+        indexes = np.flatnonzero(ledger.get_sessions(keys)["record"]["sequence"] == 0).tolist()
+        unseen_ids = [
+            device_ids[index] for index in indexes if not ledger.enrollments.has_device(keys.item(index))
+        ]
         return encode_response(DeviceList(unseen_ids), is_json=True)
 
     async def _execute_command(self, request: web.Request) -> web.Response:
@@ -417,6 +432,12 @@ class OperatorApi:
         async with asyncio.timeout(timeout_seconds):
             body = await read_body(request, MAX_COMMAND_BYTES)
         command = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, decode_command, body)
+        if isinstance(command, EnrollmentCommand):
+            async with asyncio.timeout(timeout_seconds):
+                await member.execute_command(command)
+            if message := member.ledger.enrollments.describe_conflict(command):
+                raise build_rejection(RejectionCause.CONFLICT, message)
+            return await self._send_current_version()
         is_in_effect = True
         for batch in await self._split_revocation(command) if isinstance(command, SetRevoked) else [command]:
             async with asyncio.timeout(timeout_seconds):
@@ -429,12 +450,12 @@ class OperatorApi:
             )
         return await self._send_current_version()
 
-    async def _split_revocation(self, command: SetRevoked) -> list[Command]:
+    async def _split_revocation(self, command: SetRevoked) -> list[ControlCommand]:
         """Return a command for each batch. Raises InvalidInputError if the ledger cannot hold the ids."""
         device_ids = command.device_ids
         if len(device_ids) <= _SHORT_LIST_ID_COUNT:
             return [command]
-        batches: list[Command] = []
+        batches: list[ControlCommand] = []
         versions, new_count = self._services.member.ledger.control.command_versions, 0
         for offset in range(0, len(device_ids), REVOCATION_BATCH_SIZE):
             batch_ids = device_ids[offset : offset + REVOCATION_BATCH_SIZE]

@@ -26,6 +26,7 @@ from splittune.server.frontend.uploads import UploadReader
 from splittune.server.interface import Caller, RequestError, build_caller, build_refusal
 from splittune.server.replies import (
     MAX_COMMAND_BYTES,
+    MAX_ENROLLMENT_BODY_BYTES,
     authenticate_request,
     convert_error,
     decode_message,
@@ -41,6 +42,7 @@ _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its clien
 _MAX_DOWNLOAD_COUNT = 512
 _MAX_FORWARDED_REQUEST_COUNT = 256  # For each role.
 _MAX_ANONYMOUS_REQUEST_COUNT = 1_024  # Two seconds of requests. A refused health check removes the server.
+_MAX_ENROLLMENT_COUNT = 2_048  # Each waits for about three rounds.
 _MAX_SESSION_COUNT = 100_000
 _REQUEST_BURST = 100
 _REQUESTS_PER_ROUND = 5  # A step takes two requests, and a device takes at most one step per round.
@@ -83,6 +85,7 @@ class Router:
         self._device_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._operator_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._monitor_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
+        self._enrollment_forwarder = Forwarder(api_address, _MAX_ENROLLMENT_COUNT)
         self._anonymous_forwarder = Forwarder(api_address, _MAX_ANONYMOUS_REQUEST_COUNT)
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
@@ -105,6 +108,8 @@ class Router:
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         self.request_count += 1
         try:
+            if request.path == "/v1/enroll":
+                return await self._forward_enrollment(request)
             if request.path.startswith("/v1/") and not request.path.startswith(OPERATOR_PREFIX):
                 return await self._handle_device_request(request)
             return await self._handle_other_request(request)
@@ -176,12 +181,22 @@ class Router:
             case "POST", path:
                 max_size_bytes = self._max_upload_bytes if path == "/v1/predict" else _MAX_SMALL_BODY_BYTES
                 body = await self._read_body(request, caller, max_size_bytes)
-                return await self._device_forwarder.forward_request(request, body)
+                forwarder = self._enrollment_forwarder if path == "/v1/renew" else self._device_forwarder
+                return await forwarder.forward_request(request, body)
             case "GET" | "HEAD", "/v1/job":
                 self._start_heartbeats(request)
                 return encode_response(await self._gateway.describe_job(caller))
             case _:
                 return await self._forward_download(request, caller.device_key)
+
+    async def _forward_enrollment(self, request: web.BaseRequest) -> web.StreamResponse:
+        try:
+            self._authenticate_request(request, Role.ENROLLMENT)
+            async with asyncio.timeout(self._command_timeout_seconds):
+                body = await read_body(request, MAX_ENROLLMENT_BODY_BYTES)
+            return await self._enrollment_forwarder.forward_request(request, body)
+        except (RequestError, TimeoutError) as error:
+            return encode_response(convert_error(error))
 
     async def _forward_download(self, request: web.BaseRequest, device_key: int) -> web.StreamResponse:
         downloads = self._downloads.setdefault(device_key, [])

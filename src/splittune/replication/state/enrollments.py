@@ -1,0 +1,213 @@
+"""The ledger's enrollment tokens, and the owner, site and credential generation of each device id.
+
+A device that has only used a credential file has no row, unless an operator's command has named it.
+"""
+
+import struct
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+
+from splittune.protocol.enrollment import (
+    SECRET_HASH_SIZE_BYTES,
+    AddEnrollmentToken,
+    Claim,
+    EnrollmentCommand,
+    EnrollmentToken,
+    GrantClaims,
+    MoveDevices,
+    ReserveDevices,
+    ResetDevices,
+    RevokeEnrollmentToken,
+)
+from splittune.protocol.identifiers import derive_device_key
+from splittune.protocol.messages import RejectionCause
+
+_NO_SECRET_HASH = bytes(SECRET_HASH_SIZE_BYTES)
+_NO_INDEX = -1
+_ROW = struct.Struct(f"<QQQQii{SECRET_HASH_SIZE_BYTES}s")
+_VERSION_WORDS = slice(1, 3)
+_GENERATION_AND_SITE = struct.Struct("<24xQi")
+
+
+class _Row(NamedTuple):
+    device_key: int
+    reset_version: int = 0  # This and the next are the versions of the last such commands.
+    move_version: int = 0
+    generation: int = 0
+    site_index: int = _NO_INDEX  # Without one, the credential's site applies.
+    token_index: int = _NO_INDEX
+    secret_hash: bytes = _NO_SECRET_HASH  # Of the claim that received this generation.
+
+    @property
+    def is_reset(self) -> bool:
+        return self.generation > 0 and self.secret_hash == _NO_SECRET_HASH
+
+
+class _State(msgspec.Struct, array_like=True):
+    tokens: list[EnrollmentToken] = []
+    sites: list[str] = []
+    rows: bytes = b""
+
+
+class Enrollments:
+    def __init__(self, has_steps: Callable[[int], bool], state: bytes = b"") -> None:
+        """has_steps takes a device key. state is a result of `export_state`."""
+        decoded = msgspec.msgpack.decode(state, type=_State) if state else _State()
+        self.tokens = decoded.tokens
+        self._has_steps = has_steps
+        self._sites = decoded.sites
+        self._token_indexes = {token.token_id: index for index, token in enumerate(self.tokens)}
+        self._site_indexes = {site: index for index, site in enumerate(self._sites)}
+        device_keys = np.frombuffer(decoded.rows, "<u8")[:: _ROW.size // 8].tolist()
+        rows = np.frombuffer(decoded.rows, f"V{_ROW.size}").tolist()
+        self._rows: dict[int, bytes] = dict(zip(device_keys, rows, strict=True))  # The collector skips it.
+        entries = [*rows, *map(msgspec.msgpack.encode, [*self.tokens, *self._sites])]
+        self._checksum_total = sum(map(xxhash.xxh3_64_intdigest, entries))
+
+    def has_device(self, device_key: int) -> bool:
+        return device_key in self._rows
+
+    def get_token(self, token_id: str) -> EnrollmentToken | None:
+        return None if (index := self._token_indexes.get(token_id)) is None else self.tokens[index]
+
+    def get_generation_and_site(self, device_key: int) -> tuple[int, str | None]:
+        """Return the lowest valid generation, and the site that overrides the credential's."""
+        if (row := self._rows.get(device_key)) is None:
+            return 0, None
+        generation, site_index = _GENERATION_AND_SITE.unpack_from(row)
+        return generation, None if site_index == _NO_INDEX else self._sites[site_index]
+
+    def is_granted(self, claim: Claim) -> bool:
+        return self._get_row(claim.device_key).secret_hash == claim.secret_hash
+
+    def find_rejection_cause(self, claim: Claim) -> RejectionCause | None:
+        """Return why a claim that is not granted cannot be. A token's expiry is the caller's to check."""
+        row = self._get_row(claim.device_key)
+        if claim.token_id is None:
+            return RejectionCause.UNAUTHORIZED if claim.generation < row.generation else None
+        if (token := self.get_token(claim.token_id)) is None:
+            return RejectionCause.UNAUTHORIZED
+        if token.is_revoked:
+            return RejectionCause.ENROLLMENT_REVOKED
+        if not row.is_reset and (self.has_device(claim.device_key) or self._has_steps(claim.device_key)):
+            return RejectionCause.DEVICE_ID_IN_USE
+        return RejectionCause.ENROLLMENT_EXHAUSTED if token.device_count >= token.device_limit else None
+
+    def apply_command(self, command: EnrollmentCommand, version: int) -> None:
+        """Apply a command of the round that produces version. A duplicate has no effect."""
+        after_version = command.after_version or 0
+        if after_version >= version:  # It was read from another pool, such as the one before a restore.
+            return
+        match command:
+            case GrantClaims(claims, min_generation):
+                for claim in claims:
+                    if not self.is_granted(claim) and self.find_rejection_cause(claim) is None:
+                        self._grant_claim(claim, min_generation, version)
+            case AddEnrollmentToken() if command.token_id not in self._token_indexes:
+                self._store_token(command.build_token())
+            case RevokeEnrollmentToken(token_id) if token := self.get_token(token_id):
+                self._store_token(replace(token, is_revoked=True))
+                index = self._token_indexes[token_id]
+                for row in list(map(self._get_row, self._rows)) if command.resets_devices else ():
+                    if row.token_index == index:
+                        self._reset_device(row, command.min_generation, version)
+            case ReserveDevices(device_ids):
+                for row in self._list_rows(device_ids):
+                    self._store_row(row)
+            case MoveDevices(device_ids, site):
+                for row in self._list_rows(device_ids):
+                    if row.move_version <= after_version:
+                        self._store_row(row._replace(site_index=self._add_site(site), move_version=version))
+            case ResetDevices(device_ids, min_generation):
+                for row in self._list_rows(device_ids):
+                    if row.reset_version <= after_version:
+                        self._reset_device(row, min_generation, version)
+
+    def describe_conflict(self, command: EnrollmentCommand) -> str:
+        """Return why an operator's command, which has committed, is not in effect, or an empty string."""
+        match command:
+            case AddEnrollmentToken(token_id):
+                token = self.get_token(token_id)
+                if not token or replace(token, device_count=0) != command.build_token():
+                    return f"{token_id=} is revoked or has other values"
+            case RevokeEnrollmentToken(token_id):
+                if (token := self.get_token(token_id)) is None:
+                    return f"the pool has no enrollment token with {token_id=}"
+                if not token.is_revoked:
+                    return f"after_version={command.after_version} is not a version of this pool"
+            case ReserveDevices() | MoveDevices() | ResetDevices():
+                for device_id, row in zip(
+                    command.device_ids, self._list_rows(command.device_ids), strict=True
+                ):
+                    if isinstance(command, ReserveDevices) and command.are_new and row.generation:
+                        return f"the pool has already issued a credential for {device_id=}"
+                    if not self._is_in_effect(command, row):
+                        return f"another command has changed {device_id=} since after_version; repeat it"
+        return ""
+
+    def export_state(self, *, is_for_successor: bool = False) -> bytes:
+        """Empty if nothing is stored. A successor job counts its versions from 0 again."""
+        rows = b"".join(self._rows.values())
+        if is_for_successor:
+            words = np.frombuffer(rows, "<u8").reshape(-1, _ROW.size // 8).copy()
+            words[:, _VERSION_WORDS] = 0
+            rows = words.tobytes()
+        return msgspec.msgpack.encode(_State(self.tokens, self._sites, rows)) if rows or self.tokens else b""
+
+    def compute_digest(self) -> bytes:
+        """Empty if nothing is stored, so the digests of releases before 0.4.0 hold."""
+        return (self._checksum_total % 2**64).to_bytes(8, "little") if self._rows or self.tokens else b""
+
+    def _is_in_effect(self, command: ReserveDevices | MoveDevices | ResetDevices, row: _Row) -> bool:
+        if isinstance(command, MoveDevices):
+            return row.site_index == self._site_indexes.get(command.site)
+        if isinstance(command, ResetDevices):
+            return row.reset_version > (command.after_version or 0)
+        return self.has_device(row.device_key)
+
+    def _grant_claim(self, claim: Claim, min_generation: int, version: int) -> None:
+        row = self._get_row(claim.device_key)
+        if claim.token_id is not None:
+            token = self.tokens[index := self._token_indexes[claim.token_id]]
+            self._store_token(replace(token, device_count=token.device_count + 1))
+            row = row._replace(site_index=self._add_site(token.site), token_index=index, move_version=version)
+        generation = max(row.generation + 1, claim.generation + 1, min_generation)
+        self._store_row(row._replace(generation=generation, secret_hash=claim.secret_hash))
+
+    def _reset_device(self, row: _Row, min_generation: int, version: int) -> None:
+        generation = max(row.generation + 1, min_generation)
+        self._store_row(_Row(row.device_key, version, row.move_version, generation, row.site_index))
+
+    def _get_row(self, device_key: int) -> _Row:
+        content = self._rows.get(device_key)
+        return _Row(device_key) if content is None else _Row(*_ROW.unpack(content))
+
+    def _list_rows(self, device_ids: list[str]) -> list[_Row]:
+        return [self._get_row(derive_device_key(device_id)) for device_id in device_ids]
+
+    def _store_row(self, row: _Row) -> None:
+        content = _ROW.pack(*row)
+        self._update_checksum(self._rows.get(row.device_key), content)
+        self._rows[row.device_key] = content
+
+    def _store_token(self, token: EnrollmentToken) -> None:
+        previous, encode = self.get_token(token.token_id), msgspec.msgpack.encode
+        self._update_checksum(None if previous is None else encode(previous), encode(token))
+        index = self._token_indexes.setdefault(token.token_id, len(self.tokens))
+        self.tokens[index : index + 1] = [token]
+
+    def _add_site(self, site: str) -> int:
+        if site not in self._site_indexes:
+            self._site_indexes[site] = len(self._sites)
+            self._sites.append(site)
+            self._update_checksum(None, msgspec.msgpack.encode(site))
+        return self._site_indexes[site]
+
+    def _update_checksum(self, previous: bytes | None, content: bytes) -> None:
+        self._checksum_total += xxhash.xxh3_64_intdigest(content)
+        self._checksum_total -= 0 if previous is None else xxhash.xxh3_64_intdigest(previous)
