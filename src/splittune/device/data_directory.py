@@ -7,7 +7,7 @@
 | `credentials/`  | Those that a pool has issued, and the secret of a pending request  |
 | `notes.sqlite`  | The notes of `Device.add_notes`, which all jobs use                |
 | `job-ID/`       | Logs, snapshot and last ticket; kept when the job is replaced      |
-| `job-ID/bundle` | The downloaded bundle                                              |
+| `job-ID/bundle` | The bundle. Jobs share equal files through hard links.             |
 """
 
 from dataclasses import dataclass
@@ -39,6 +39,9 @@ class DataDirectory:
 
     def get_bundle_directory(self, job_id: str) -> Path:
         return self.get_state_directory(job_id) / "bundle"
+
+    def list_bundle_directories(self) -> list[Path]:
+        return sorted(self.path.glob("job-*/bundle"))
 
     def load_job(self) -> JobDescription | None:
         """Return the last job, or None unless its description is present and valid."""

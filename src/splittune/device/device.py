@@ -87,6 +87,7 @@ class Device:
         self._marker_secret = credential.token.encode()
         self._options = options or DeviceOptions()
         self._directory = DataDirectory(Path(data_directory))
+        self._preinstalled_directories = [runtime.base_weights_path.parent] if runtime else []
         self._lock = threading.RLock()  # Held during each attempt.
         self._is_paused = self._is_stopped = self._is_closed = self._has_job_changed = False
         self._next_job_poll_time = 0.0
@@ -449,7 +450,10 @@ class Device:
             if self.job_id == job.job_id:
                 logger.warning("The bundle of job %s differs from the pool's; downloading it", job.job_id)
             bundle_directory = self._directory.get_bundle_directory(job.job_id)
-            download_bundle(self._client, job, bundle_directory)
+            others = {*self._directory.list_bundle_directories(), *self._preinstalled_directories} - {
+                bundle_directory
+            }
+            download_bundle(self._client, job, bundle_directory, sorted(others))
             self._close_session()
             self._session = None
             gc.collect()  # Frees the old front and runtime before the new ones are allocated.

@@ -1,7 +1,11 @@
 """Downloads a job's bundle. A file gets its final name only when its checksum matches."""
 
+import contextlib
 import logging
+import os
+import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.durability import commit_file, hash_file
@@ -26,11 +30,17 @@ def find_missing_files(job: JobDescription, directory: Path) -> list[BundleFile]
     return [file for file in files if not _has_checksum(directory / file.name, file.sha256)]
 
 
-def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) -> None:
-    """Download the missing files. After a RetryableError or a crash, the next call resumes."""
+def download_bundle(
+    client: DeviceClient, job: JobDescription, directory: Path, other_directories: Sequence[Path]
+) -> None:
+    """Download the files that no directory has. After a RetryableError or a crash, the next call resumes."""
     directory.mkdir(parents=True, exist_ok=True)
     for file in find_missing_files(job, directory):
         partial_path = directory / f"{file.name}.partial"
+        if any(_reuse_file(file, other / file.name, directory) for other in other_directories):
+            partial_path.unlink(missing_ok=True)
+            client.record_progress()
+            continue
         with partial_path.open("ab") as output:
             resume_offset = output.tell()
             logger.info("Downloading %s: bytes %d to %d", file.name, resume_offset, file.size_bytes)
@@ -50,6 +60,26 @@ def download_bundle(client: DeviceClient, job: JobDescription, directory: Path) 
             raise SplittuneError(f"{message}; check the job directory of {client.request_url}")
         client.record_intact_download()
         commit_file(partial_path, directory / file.name)
+
+
+def _reuse_file(file: BundleFile, source: Path, directory: Path) -> bool:
+    """Add source to directory, and return True, if it has the checksum of file."""
+    temporary_path = directory / f"{file.name}.reused"
+    with contextlib.suppress(OSError):
+        temporary_path.unlink(missing_ok=True)
+        if source.stat().st_size != file.size_bytes:
+            return False
+        # Another program may overwrite a preinstalled bundle in place, so only a job's file is linked.
+        if source.is_relative_to(directory.parent.parent):
+            with contextlib.suppress(OSError):
+                os.link(source, temporary_path)
+        if not temporary_path.exists():
+            shutil.copyfile(source, temporary_path)
+        if _has_checksum(temporary_path, file.sha256):
+            commit_file(temporary_path, directory / file.name)
+            return True
+    temporary_path.unlink(missing_ok=True)
+    return False
 
 
 def _has_checksum(path: Path, sha256: str) -> bool:
