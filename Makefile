@@ -12,7 +12,7 @@ demo: $(INSTALLED)
 	$(BIN)/splittune demo $(DEMO_ARGUMENTS)
 
 test: lint test-programs
-	$(BIN)/pytest --numprocesses auto --dist worksteal $(PYTEST_ARGUMENTS)
+	$(BIN)/pytest --numprocesses auto --dist worksteal --durations 30 $(PYTEST_ARGUMENTS)
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

@@ -1,10 +1,12 @@
-"""Sizes the parallel test run to the machine."""
+"""Sizes the parallel test run to the machine, and orders its tests."""
 
 import os
 
 import psutil
+import pytest
 
 from splittune.common.machine import count_usable_cores
+from tests.support.ordering import order_items
 
 _WORKER_MEMORY_BYTES = 3 << 30  # A worker and the server processes that its test starts.
 _MAX_WORKER_COUNT = 12
@@ -25,3 +27,9 @@ def pytest_xdist_auto_num_workers() -> int:
     core_limit = max(min(core_count, 2), core_count // 2)
     memory_limit = psutil.virtual_memory().available // _WORKER_MEMORY_BYTES
     return max(1, min(core_limit, memory_limit, _MAX_WORKER_COUNT))
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    if worker_input := getattr(config, "workerinput", None):
+        items[:] = order_items(items, worker_input["workercount"])
