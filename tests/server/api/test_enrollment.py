@@ -17,6 +17,7 @@ from splittune.device.client import DeviceClient
 from splittune.protocol.connection import PoolConnection
 from splittune.protocol.enrollment import AddEnrollmentToken
 from splittune.protocol.messages import IssuedCredential, Refusal, Rejection
+from tests.server.test_process import wait_until
 from tests.support.commands import run_json_command
 from tests.support.raw_devices import TIMEOUT_SECONDS, retry_refusals
 
@@ -265,5 +266,10 @@ def test_moved_device_keeps_its_steps_and_follows_the_new_site(operator, create_
 
     assert retry_refusals(device.begin_step, "paused").cause == "paused"
     assert operator.get_device_status(device.device_id).assigned_site == "to"
-    sites = {site.site: site for site in operator.get_status().sites}
-    assert (sites["from"].acked_step_count, sites["to"].acked_step_count) == (1, 1)
+
+    def count_steps_and_refusals():
+        sites = {site.site: site for site in operator.get_status().sites}
+        return [(sites[name].acked_step_count, sites[name].refusal_count > 0) for name in ("from", "to")]
+
+    wait_until(lambda: count_steps_and_refusals()[1] == (1, True))
+    assert count_steps_and_refusals()[0][0] == 1

@@ -96,7 +96,7 @@ class DeviceApi:
                 caller = build_caller(
                     authenticate_request(request, self._services.secrets.signer, Role.DEVICE)
                 )
-                site = caller.site
+                site = self._services.steps.assign_site(caller).site
                 await self._services.steps.check_access(caller)
                 return await handler(request, caller)
             except REQUEST_ERRORS as error:

@@ -57,7 +57,7 @@ class Failure(msgspec.Struct, tag=4, array_like=True):
     """A reply to a device, for the statistics."""
 
     reply: Refusal | Rejection
-    site: str | None
+    caller: Caller | None  # None if the request was not authenticated.
 
 
 class Tick(msgspec.Struct, tag=5, array_like=True):

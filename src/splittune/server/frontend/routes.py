@@ -118,16 +118,15 @@ class Router:
             return web.Response()
 
     async def _handle_device_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        site = None
+        caller = None
         try:
             identity = self._authenticate_request(request, Role.DEVICE)
             caller, requests = self._get_session(identity)
-            site = caller.site
             if not requests.try_consume(self._loop.time()):
                 await _refuse_excess_request()
             return await self._route_device_request(request, identity, caller)
         except (RequestError, InvalidInputError) as error:
-            return encode_response(self._record_failure(error, site))
+            return encode_response(self._record_failure(error, caller))
         finally:
             self.heartbeats.remove_request(request)
             delay_acknowledgements(request.transport)
@@ -147,7 +146,7 @@ class Router:
             del body
             return await pending_reply
         except (RequestError, InvalidInputError) as error:
-            return self._record_failure(error, caller.site)
+            return self._record_failure(error, caller)
 
     def _answer_step(
         self, caller: Caller, path: str, body: bytes, has_heartbeats: bool
@@ -157,9 +156,9 @@ class Router:
             return self._steps.submit_step(caller, decode_message(body, SubmitRequest), has_heartbeats)
         return self._steps.begin_step(caller, decode_message(body, BeginRequest), has_heartbeats)
 
-    def _record_failure(self, error: Exception, site: str | None) -> Refusal | Rejection:
+    def _record_failure(self, error: Exception, caller: Caller | None) -> Refusal | Rejection:
         reply = convert_error(error)
-        self._gateway.link.send_message(Failure(reply, site))
+        self._gateway.link.send_message(Failure(reply, caller))
         return reply
 
     async def _route_device_request(

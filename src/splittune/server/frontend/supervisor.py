@@ -53,6 +53,7 @@ class Backend:
     start: Start
     gateway: StepGateway
     describe_job: Callable[[Caller], Awaitable[JobDescription]]
+    assign_site: Callable[[Caller], Caller]
     is_near_capacity: Callable[[], bool]
     statistics: ServerStatistics
 
@@ -160,7 +161,8 @@ class FrontEndSupervisor:
                 backend.statistics.counters.upload_bytes += message.upload_bytes
                 return
             case Failure():
-                backend.statistics.record_failure(message.reply, message.site)
+                site = None if message.caller is None else backend.assign_site(message.caller).site
+                backend.statistics.record_failure(message.reply, site)
                 return
             case SubmitCall():
                 result = backend.gateway.submit_step(message.caller, message.upload)
