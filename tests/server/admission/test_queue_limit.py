@@ -10,7 +10,8 @@ import pytest
 
 from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause
-from splittune.replication.interface import MemberInfo
+from splittune.protocol.step_records import STEP_RECORD_DTYPE
+from splittune.replication.interface import MemberInfo, RoundReport
 from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.load import LoadReport
 from splittune.server.admission.scheduler import StepScheduler
@@ -172,6 +173,32 @@ def test_idle_servers_take_over_size_limited_rounds_at_their_full_rate(seed):
 
     assert initial_rate > 0.8 * 390 / 32 / PoolSettings().get_min_round_seconds()
     assert simulation.run_for(20).steps_per_second > 0.8 * initial_rate
+
+
+def test_light_rounds_that_return_their_last_step_do_not_lower_the_capacity():
+    clock = [0.0]
+    scheduler = StepScheduler(PoolSettings(), 32, "url", random.Random(0), lambda: clock[0])
+    scheduler.capacity.set_initial_speed(5_000, 0.5)
+    initial_capacity = scheduler.capacity.steps_per_second
+    for version in range(10):
+        for key in range(20):
+            enqueue_step(scheduler, create_device(key), ticket_version=version)
+        steps = scheduler.take_steps(version)
+        scheduler.return_steps(steps[20:] or steps[-1:])
+        clock[0] += 0.6
+        report = RoundReport(
+            version=version + 1,
+            records=np.zeros(0, STEP_RECORD_DTYPE),
+            local_step_count=20,
+            local_token_count=640,
+            is_size_limited=False,
+            is_truncated=True,
+            compute_seconds=0.07,
+            phase_seconds={"commit": 0.6},
+        )
+        scheduler.record_round(report)
+
+    assert scheduler.capacity.steps_per_second == pytest.approx(initial_capacity, rel=0.05)
 
 
 def create_slow_scheduler(clock, ack_seconds):

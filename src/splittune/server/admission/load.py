@@ -142,9 +142,9 @@ class CapacityEstimator:
             return
         ack_seconds = sum(report.phase_seconds.values())
         compute_seconds = max(report.compute_seconds, 1e-6)
-        is_saturated = report.is_truncated or {report.version - 2, report.version - 1} <= {
-            *self._full_versions
-        }
+        is_saturated = report.version - 2 in self._full_versions and (
+            report.is_truncated or report.version - 1 in self._full_versions
+        )
         if self._take_times.keys() >= {report.version - 1, report.version}:  # The next round has started.
             cycle_seconds = self._take_times[report.version] - self._take_times[report.version - 1]
         else:

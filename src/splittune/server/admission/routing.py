@@ -22,7 +22,7 @@ _DEMAND_ROUNDS = 3.0  # Time constant of the demand, and time until a peer's rep
 _PROBE_INTERVAL_ROUNDS = 15.0
 _EXCESS_ROUNDS = 6.0  # Time constant of the excess.
 _QUEUE_MARGIN_ROUNDS = 0.4  # A queue that exceeds the peers' by more overflows.
-_SATURATED_QUEUE_ROUNDS = 0.1  # Such an excess shows that a small excess of work is no noise.
+_SATURATED_QUEUE_ROUNDS = 0.15  # Such an excess shows that a small excess of work is no noise.
 _OVERLOAD_ROUNDS = 0.1  # A peer that has refused more work gets no further step with a grant.
 _WAIT_MARGIN_ROUNDS = 2.0
 

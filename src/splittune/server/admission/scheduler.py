@@ -50,6 +50,7 @@ _MAX_QUEUE_FILL = 1.25
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
 _MIN_ACK_DEADLINE_SECONDS = 4.9  # With shorter rounds, the Python client still waits for 5 s.
 _ACK_TIME_MARGIN = 1.5  # A full round takes longer than the median of the recent ones.
+_SATURATED_ROUNDS = 0.15  # A member that was mostly idle can also return the last steps that arrived.
 _DRAIN_ROUNDS = 4.0  # A standing queue lowers the weight so that it drains in this time.
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
@@ -283,7 +284,7 @@ class StepScheduler:
     def _start_round(self, scored_version: int, now: float) -> None:
         deferred_count = min(self.queue.deferred_step_count, len(self.queue))
         self._controller.record_standing_queue(deferred_count, now)
-        if deferred_count:
+        if self._controller.standing_seconds > _SATURATED_ROUNDS * self.capacity.target_round_seconds:
             self.capacity.record_backlog(scored_version - 1)
         self.capacity.record_take(scored_version, now)
 
