@@ -19,8 +19,6 @@ from unittest import mock
 
 import msgspec
 import numpy as np
-import torch
-from torch.nn import functional
 
 from benchmarks.engine.scalar_fidelity import StepSample, train_back
 from splittune.engine.engine import Engine
@@ -29,11 +27,13 @@ from splittune.engine.tiles import TiledTensors
 from splittune.job.settings import JobDirectory
 from splittune.model.definition import run_back
 from splittune.model.job_weights import load_base_weights
-from splittune.model.transformer import TorchOperations, Weights, build_positions
+from splittune.model.numpy_operations import NumpyOperations, compute_softmax
+from splittune.model.transformer import Weights
 from splittune.protocol.activations import SUPPORTED_ENCODINGS, encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 
 _ROUND_STEP_COUNT = 100
+_EXACT_BATCH_STEP_COUNT = 10
 _ERROR_THRESHOLDS = (0.3, 0.1)
 
 
@@ -54,15 +54,22 @@ def compute_exact_steps(
 
     with mock.patch("splittune.device.runtime.encode_passes", record_passes):
         sample = StepSample(job, texts, step_count, settings.thread_count)
-    exact_weights, steps = {name: weight.double() for name, weight in weights.items()}, []
-    for step, payload, passes in zip(sample.steps, sample.payloads, all_passes, strict=True):
-        positions = build_positions(2 * step.note_lengths.tolist())
-        operations = TorchOperations(settings.architecture, exact_weights, positions, torch.float64)
-        logits = run_back(operations, torch.tensor(passes).double().flatten(0, 1), settings.cut_layer)
-        labels = torch.tensor(step.labels.tolist())
-        plus_loss, minus_loss = (functional.cross_entropy(part, labels).item() for part in logits.chunk(2))
-        steps.append(ExactStep(payload, passes, (plus_loss - minus_loss) / (2 * settings.epsilon)))
-    return steps
+    exact_weights, scalars = {name: weight.double().numpy() for name, weight in weights.items()}, []
+    for start in range(0, step_count, _EXACT_BATCH_STEP_COUNT):
+        batch = slice(start, start + _EXACT_BATCH_STEP_COUNT)
+        note_lengths = [length for step in sample.steps[batch] for length in step.note_lengths.tolist()]
+        operations = NumpyOperations(settings.architecture, exact_weights, note_lengths)
+        labels = np.concatenate([step.labels for step in sample.steps[batch]])
+        plus_losses, minus_losses = (
+            -np.log(
+                compute_softmax(run_back(operations, hidden, settings.cut_layer))[range(len(labels)), labels]
+            )
+            for hidden in np.concatenate(all_passes[batch], axis=1, dtype=np.float64)
+        )
+        stops = np.cumsum([step.token_count for step in sample.steps[batch]])
+        differences = np.split(plus_losses - minus_losses, stops[:-1])
+        scalars += [float(part.mean()) / (2 * settings.epsilon) for part in differences]
+    return list(map(ExactStep, sample.payloads, all_passes, scalars))
 
 
 def load_weights(engine: Engine, weights: Weights) -> None:

@@ -209,6 +209,14 @@ def store_nontemporal(builder: Any, address: Any, value: Vector) -> None:
     store.set_metadata("nontemporal", builder.module.add_metadata([INT32(1)]))
 
 
+@define_intrinsic(int64(int64))
+def reserve_stack_bytes(builder: Any, size_bytes: Any) -> Any:
+    """Return the address of uninitialized, vector-aligned memory that is valid until the kernel returns."""
+    pointer = builder.alloca(ir.IntType(8), size_bytes)
+    pointer.align = VECTOR_BYTES
+    return builder.ptrtoint(pointer, size_bytes.type)
+
+
 @define_intrinsic(void())
 def fence_stores(builder: Any) -> None:
     builder.fence("seq_cst")

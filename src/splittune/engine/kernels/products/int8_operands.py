@@ -2,7 +2,8 @@
 """Rounds the operands of int8 products (journal/0130).
 
 A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `integer_microkernel`
-for the left operand's offsets and the initial totals.
+for the left operand's offsets and the initial totals. With HAS_INT16_SUMS, a scale also keeps the norm of the
+codes that share a sum within MAX_SPAN_NORM, so by the Cauchy-Schwarz inequality no such sum overflows.
 
 In a row, each group of 64 values is rotated by a Hadamard matrix, which spreads an outlier over the group.
 Weights get the same rotation, so it cancels in a product.
@@ -28,6 +29,7 @@ from splittune.engine.kernels.codegen.groups import (
     Group,
     load_group,
     load_strided,
+    multiply_groups,
     store_group,
     subtract_groups,
 )
@@ -47,10 +49,13 @@ from splittune.engine.kernels.codegen.vectors import (
     VECTOR_BYTES,
     Vector,
     broadcast_scalar,
+    compute_square_root,
     emit_call,
     emit_reduction,
     emit_shuffle,
     multiply_add,
+    reduce_sum,
+    round_to_integer,
     select_less,
     select_maximum,
 )
@@ -58,7 +63,10 @@ from splittune.engine.kernels.products.integer_microkernel import (
     HAS_INT16_SUMS,
     MAX_CODE,
     MAX_INT7_CODE,
+    MAX_RIGHT_CODE,
+    MAX_SPAN_NORM,
     RUN_LENGTH,
+    SPAN_LENGTH,
     add_byte_products,
     compute_initial_total,
 )
@@ -80,6 +88,7 @@ _BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
 _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # The signs within the rotation's first two stages keep it from concentrating a constant in one value.
 _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
+_SPAN_DEPTH = SPAN_LENGTH * WORD_BYTES
 _STRIP_HEIGHT = 4
 _ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
@@ -186,8 +195,27 @@ def _extend_row_totals(builder: Any, totals: Vector, words: Vector, is_left: Any
 
 
 @compile_inline
-def _get_max_code(element_type: ElementType) -> int:
-    return MAX_INT7_CODE if element_type == ElementType.INT7 else MAX_CODE
+def _get_max_code(element_type: ElementType, is_left: bool) -> int:
+    if element_type == ElementType.INT7:
+        return MAX_INT7_CODE
+    return MAX_CODE if is_left else MAX_RIGHT_CODE
+
+
+@compile_inline
+def _add_half_squares(squares: tuple[Vector, Vector], group: Group, factor: Vector) -> tuple[Vector, Vector]:
+    """Add the squares of group times factor to the sums for the low and the high half of each word."""
+    first, second, third, fourth = multiply_groups(group, (factor, factor, factor, factor))
+    return (
+        multiply_add(first, first, multiply_add(second, second, squares[0])),
+        multiply_add(third, third, multiply_add(fourth, fourth, squares[1])),
+    )
+
+
+@compile_inline
+def _limit_span_norms(max_code: Vector, squared_norm: Vector) -> Vector:
+    """Lower max_code, given the largest squared norm of a span's half if the largest magnitude is 1."""
+    limit = round_to_integer(MAX_SPAN_NORM / compute_square_root(select_maximum(squared_norm, 1.0)) - 0.5)
+    return select_less(limit, max_code, limit, max_code)
 
 
 @compile_inline
@@ -201,7 +229,7 @@ def _extend_totals(
             if is_left
             else _add_products(_add_offset(words), previous, totals)
         )
-    if run_position == 0 or is_left:
+    if run_position == 0 or is_left or HAS_INT16_SUMS:
         return totals
     return _add_products(_add_offset(broadcast_scalar(0.0)), words, totals)
 
@@ -216,20 +244,23 @@ def _get_run_position(word_index: int, word_count: int, element_type: ElementTyp
 
 
 @compile_inline
-def _include_group(magnitudes: Vector, group: Group, is_left: bool) -> Vector:
-    """Raise magnitudes to those of all values of group that must fit the codes' range."""
-    if HAS_INT16_SUMS and not is_left:
-        low_sums, high_sums = group[0] + group[1], group[2] + group[3]
-        magnitudes = _raise_magnitudes(magnitudes, (low_sums, high_sums, low_sums, high_sums))
-    return _raise_magnitudes(magnitudes, group)
-
-
-@compile_inline
-def _store_scale(magnitudes: Vector, target: Matrix, row: int, start: int, staging: int) -> None:
-    magnitude, max_code = _spread_magnitude(magnitudes), _get_max_code(target.element_type)
+def _store_scale(
+    magnitudes: Vector, target: Matrix, is_left: bool, row: int, start: int, staging: int
+) -> None:
+    magnitude, zero = _spread_magnitude(magnitudes), broadcast_scalar(0.0)
+    max_code = broadcast_scalar(_get_max_code(target.element_type, is_left))
+    if HAS_INT16_SUMS:
+        depth, factor, largest = min(DEPTH_BLOCK_SIZE, target.column_count - start), 1.0 / magnitude, zero
+        for span_start in range(0, depth, _SPAN_DEPTH):
+            squares = zero, zero
+            for column in range(span_start, min(span_start + _SPAN_DEPTH, depth), GROUP_SIZE):
+                group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+                squares = _add_half_squares(squares, group, factor)
+            largest = select_maximum(largest, max(reduce_sum(squares[0]), reduce_sum(squares[1])))
+        max_code = _limit_span_norms(max_code, largest)
     memory.store_full_vector(staging, max_code / magnitude)
     memory.prefetch_line(get_scale_address(target, row + _STRIP_HEIGHT, start))
-    memory.store_float32(get_scale_address(target, row, start), 1, magnitude * (1 / (8 * max_code)))
+    memory.store_float32(get_scale_address(target, row, start), 1, magnitude / (8.0 * max_code))
 
 
 @compile_inline
@@ -244,14 +275,14 @@ def _rotate_rows(source: Matrix, target: Matrix, is_left: bool, row: int, start:
             memory.prefetch_line(target.address + (later_row + 2) * target.row_stride + column)
         group, next_group = _rotate_group(group), _rotate_group(next_group)
         address = staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES
-        magnitudes = _include_group(magnitudes, group, is_left)
+        magnitudes = _raise_magnitudes(magnitudes, group)
         store_group(address, group)
         if HAS_AVX512:
-            next_magnitudes = _include_group(next_magnitudes, next_group, is_left)
+            next_magnitudes = _raise_magnitudes(next_magnitudes, next_group)
             store_group(address + _STAGING_STRIDE, next_group)
-    _store_scale(magnitudes, target, row, start, staging)
+    _store_scale(magnitudes, target, is_left, row, start, staging)
     if HAS_AVX512:
-        _store_scale(next_magnitudes, target, next_row, start, staging + _STAGING_STRIDE)
+        _store_scale(next_magnitudes, target, is_left, next_row, start, staging + _STAGING_STRIDE)
 
 
 @compile_kernel
@@ -259,6 +290,7 @@ def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int)
     """Set the int8 rows of target to source, using ROW_WORKSPACE_BYTES."""
     offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
     is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
+    has_totals = is_int7 or not (is_left or HAS_INT16_SUMS)
     if is_int7 and is_left:
         offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
@@ -277,9 +309,9 @@ def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int)
                     group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
                     words = _encode_words(group, factor, offsets)
                     memory.store_full_vector(address + column, words)
-                    if is_int7 or not is_left:
+                    if has_totals:
                         totals = _extend_row_totals(totals, words, is_left, is_int7)
-                if is_int7 or not is_left:
+                if has_totals:
                     total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
                     memory.store_float32(total_address, 1, compute_initial_total(totals))
 
@@ -297,6 +329,27 @@ def _load_and_prefetch(address: int, stride: int) -> Group:
     for row in range(WORD_BYTES):
         memory.prefetch_line(address + row * stride + PANEL_STRIDE)
     return load_strided(address, stride)
+
+
+@compile_inline
+def _center_rows(group: Group, mean: Vector, row_count: int) -> Group:
+    """Subtract mean from the first row_count rows, and return zeros for the others."""
+    if row_count < WORD_BYTES:
+        group = group[0], group[1] if row_count > 1 else mean, group[2] if row_count > 2 else mean, mean
+    return subtract_groups(group, (mean, mean, mean, mean))
+
+
+@compile_inline
+def _compute_span_squares(source: Matrix, mean: Vector, factor: Vector) -> Vector:
+    """Return the largest squared norm of a span's half, for 16 columns of (source - mean) * factor."""
+    largest = zero = broadcast_scalar(0.0)
+    for span_start in range(0, source.row_count, _SPAN_DEPTH):
+        squares = zero, zero
+        for row in range(span_start, min(span_start + _SPAN_DEPTH, source.row_count), WORD_BYTES):
+            group = load_strided(source.address + row * source.row_stride, source.row_stride)
+            squares = _add_half_squares(squares, _center_rows(group, mean, source.row_count - row), factor)
+        largest = select_maximum(largest, select_maximum(squares[0], squares[1]))
+    return largest
 
 
 @compile_inline
@@ -322,9 +375,10 @@ def _pack_vector_column(
     total, minimum, maximum = statistics
     mean, row_count, stride = total * (1 / source.row_count), source.row_count, source.row_stride
     magnitude = select_maximum(select_maximum(maximum - mean, mean - minimum), _MIN_MAGNITUDE)
-    max_code, word_count = _get_max_code(element_type), count_words(row_count, ElementType.INT8)
-    if HAS_INT16_SUMS and not is_left:
-        max_code = (MAX_CODE + 1) // 2
+    max_code = broadcast_scalar(_get_max_code(element_type, is_left))
+    if HAS_INT16_SUMS:
+        max_code = _limit_span_norms(max_code, _compute_span_squares(source, mean, 1.0 / magnitude))
+    word_count = count_words(row_count, ElementType.INT8)
     factor, means, state = max_code / magnitude, (mean, mean, mean, mean), (mean, broadcast_scalar(0.0))
     address, target = source.address, panel + WORDS_OFFSET
     run_count = (
@@ -338,13 +392,11 @@ def _pack_vector_column(
             state = _pack_words(group, factor, position, is_left, target, state)
             address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
     for index in range(run_count * RUN_LENGTH, word_count):
-        group, count = _load_and_prefetch(address, stride), row_count - WORD_BYTES * index
-        if count < WORD_BYTES:
-            group = group[0], group[1] if count > 1 else mean, group[2] if count > 2 else mean, mean
+        group = _center_rows(_load_and_prefetch(address, stride), mean, row_count - WORD_BYTES * index)
         position = _get_run_position(index, word_count, element_type)
-        state = _pack_words(subtract_groups(group, means), factor, position, is_left, target, state)
+        state = _pack_words(group, factor, position, is_left, target, state)
         address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
-    memory.store_nontemporal(panel, magnitude * (1 / max_code))
+    memory.store_nontemporal(panel, magnitude / max_code)
     memory.store_nontemporal(panel + TOTALS_OFFSET, _negate_totals(state[1]))
     memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
 

@@ -12,9 +12,14 @@ instead of two, by Winograd's identity (journal/0280, 1431):
 
 With INT7, a pair is the first two words of each whole run of four, and its sums fit a byte because left[1]
 has no offset.
+
+Without VNNI, each half of a word sums its byte products in an int16, over a span of SPAN_LENGTH words
+(journal/1620). Each span has its own initial totals; see `write_span_totals`.
 """
 
+import contextlib
 import itertools
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -65,13 +70,17 @@ from splittune.engine.kernels.products.microkernel import STRIDED, emit_cell_add
 MAX_CODE = 127
 MAX_INT7_CODE = 63
 MAX_INT16_CODE = 2**14 - 1
-# Without VNNI, the products of each half of a word are summed in an int16. So both right codes of a half, and
-# also their sum, must be within +-128: (2 * MAX_CODE) * 128 < 2**15 (journal/0422).
 HAS_INT16_SUMS = HAS_AVX2 and not HAS_VNNI
+# With int16 sums, two products must not saturate: 2 * (2 * MAX_CODE) * MAX_RIGHT_CODE < 2**15.
+MAX_RIGHT_CODE = 64 if HAS_INT16_SUMS else MAX_CODE
+SPAN_LENGTH = 32  # In words.
+# The largest L2 norm of the 64 values that share an int16 sum. Rounding adds at most 4, and 181**2 < 2**15.
+MAX_SPAN_NORM = 176
 RUN_LENGTH = 4  # In words.
 # The sizes of the runs in 16 words of INT16. Each starts with a pair.
 INT16_RUN_LENGTHS = (3, 3, 3, 3, 4)
 INT16_PAIR_STARTS = tuple(itertools.accumulate(INT16_RUN_LENGTHS[:-1], initial=0))
+_SHORTS = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
 _ROWS_PER_BASE = 5  # x86 addresses as many rows from one base register and two for the stride.
 
 
@@ -88,17 +97,9 @@ def _emit_register_products(builder: Any, is_int16: bool, left: Any, right: Any,
         if HAS_SEPARATE_ADDERS:
             return _emit_instruction(builder, f"{name} $2, $1, $0", "=v,v,v,0", left, right, total)
         return emit_call(builder, f"llvm.x86.avx512.{name}.{32 * lane_count}", total.type, total, left, right)
-    if is_int16:
-        products = _emit_instruction(builder, "vpmaddwd $2, $1, $0", "=v,v,v", left, right)
-        return _emit_instruction(builder, "vpaddd $1, $0, $0", "=v,v,0", products, total)
-    names = (
-        ("avx512.pmaddubs.w.512", "avx512.pmaddw.d.512")
-        if HAS_AVX512_BYTES
-        else ("avx2.pmadd.ub.sw", "avx2.pmadd.wd")
-    )
-    codes = (builder.bitcast(words, ir.VectorType(ir.IntType(8), 4 * lane_count)) for words in (left, right))
-    pairs = emit_call(builder, f"llvm.x86.{names[0]}", ir.VectorType(ir.IntType(16), 2 * lane_count), *codes)
-    return builder.add(total, emit_call(builder, f"llvm.x86.{names[1]}", total.type, pairs, pairs.type(1)))
+    multiply, add = ("vpmaddwd", "vpaddd") if is_int16 else ("vpmaddubsw", "vpaddw")
+    products = _emit_instruction(builder, f"{multiply} $2, $1, $0", "=v,v,v", left, right)
+    return _emit_instruction(builder, f"{add} $1, $0, $0", "=v,v,0", products, total)
 
 
 def _emit_products(builder: Any, is_int16: bool, left: Vector, right: Vector, total: Vector) -> Vector:
@@ -125,7 +126,10 @@ def _emit_products(builder: Any, is_int16: bool, left: Vector, right: Vector, to
 
 
 def add_byte_products(builder: Any, left: Vector, right: Vector, total: Vector) -> Vector:
-    """Emit int32 total plus the dot products of the lanes' unsigned left and signed right bytes."""
+    """Emit int32 total plus the dot products of the lanes' unsigned left and signed right bytes.
+
+    With HAS_INT16_SUMS, a lane of total is two int16 values instead, one for each half of the word.
+    """
     return _emit_products(builder, False, left, right, total)
 
 
@@ -138,6 +142,28 @@ def compute_initial_total(builder: Any, totals: Vector) -> Vector:
     """Return the negated sum of the int32 lanes."""
     total = emit_reduction(builder, builder.bitcast(totals, INTEGERS), ir.IRBuilder.add)
     return builder.bitcast(builder.neg(total), FLOATS)
+
+
+@define_intrinsic(void(int64, int64, int64, int64))
+def write_span_totals(builder: Any, words: Any, stride: Any, word_count: Any, target: Any) -> None:
+    """Write the initial totals of each span of 16 columns. stride is between the rows of words and target."""
+    offsets, sums = INTEGERS(MAX_CODE * 0x01010101), cgutils.alloca_once(builder, FLOATS)
+    with _emit_span_loop(builder, word_count) as (span, start, stop):
+        builder.store(FLOATS(0.0), sums)
+        with cgutils.for_range(builder, stop, start=start) as loop:
+            right = load_full_vector(builder, emit_address(builder, words, loop.index, stride))
+            builder.store(add_byte_products(builder, offsets, right, builder.load(sums)), sums)
+        totals = builder.neg(builder.bitcast(builder.load(sums), _SHORTS))
+        store_full_vector(builder, emit_address(builder, target, span, stride), totals)
+
+
+@contextlib.contextmanager
+def _emit_span_loop(builder: Any, word_count: Any) -> Iterator[tuple[Any, Any, Any]]:
+    """Yield a span's index, its first word and the end of its words."""
+    length = word_count.type(SPAN_LENGTH)
+    with cgutils.for_range_slice(builder, length.type(0), word_count, length) as (start, span):
+        stop = builder.add(start, length)
+        yield span, start, builder.select(builder.icmp_signed("<", stop, word_count), stop, word_count)
 
 
 def _emit_opaque_copy(builder: Any, address: Any) -> Any:
@@ -180,9 +206,31 @@ class _Block:
             for cell in itertools.product(range(shape.row_count), self._vector_indexes)
         }
 
-    def emit_initial_totals(self) -> None:
+    def emit_products(self, word_count: Any, span_totals: Any, prefetch: Any) -> None:
+        builder = self._builder
+        if self._shape.is_int16 or not HAS_INT16_SUMS:
+            self._emit_initial_totals(self._load_row(self._right, TOTALS_ROW))
+            self._emit_words(word_count.type(0), word_count, prefetch)
+            return
+        wide_totals = {cell: cgutils.alloca_once_value(builder, FLOATS(0.0)) for cell in self._totals}
+        with _emit_span_loop(builder, word_count) as (span, start, stop):
+            self._emit_initial_totals(
+                self._load_row(emit_address(builder, span_totals, span, self._right_stride), 0)
+            )
+            self._emit_words(start, stop, prefetch)
+            for cell, total in wide_totals.items():
+                sums, ones = builder.load(self._totals[cell]), INTEGERS(0x00010001)
+                builder.store(add_short_products(builder, sums, ones, builder.load(total)), total)
+        self._totals = wide_totals
+
+    def _emit_words(self, start: Any, stop: Any, prefetch: Any) -> None:
+        run_stop = self._builder.and_(stop, stop.type(-sum(self._shape.run_lengths)))
+        self._emit_depth_loop(start, run_stop, self._shape.run_lengths, prefetch)
+        if self._shape.is_left_panel:
+            self._emit_depth_loop(run_stop, stop, (1,), prefetch)
+
+    def _emit_initial_totals(self, column_totals: list[Vector]) -> None:
         builder, shape = self._builder, self._shape
-        column_totals = self._load_row(self._right, TOTALS_ROW)
         for (row, index), total in self._totals.items():
             value = builder.bitcast(column_totals[index], INTEGERS)
             if max(shape.run_lengths) > 1:
@@ -194,7 +242,7 @@ class _Block:
         for cell in self._totals:
             prefetch_line(self._builder, emit_cell_address(self._builder, operand, *cell))
 
-    def emit_depth_loop(self, start: Any, stop: Any, run_lengths: tuple[int, ...], prefetch: Any) -> None:
+    def _emit_depth_loop(self, start: Any, stop: Any, run_lengths: tuple[int, ...], prefetch: Any) -> None:
         """Emit the products of the words from start to stop."""
         builder, shape, step = self._builder, self._shape, sum(run_lengths)
         left = emit_address(builder, self._left_words, start, self._word_stride)
@@ -300,25 +348,25 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
 
     Its arguments are those of `build_microkernel`, without is_bfloat16, except for these:
         left: (address of the first word, address of the first scale, stride between rows).
-        right: the address of the block's first column in an integer panel.
+        right: the addresses of the block's first column in an integer panel, and in the result of
+            `write_span_totals`, which only bytes with HAS_INT16_SUMS need.
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
     """
     assert HAS_SEPARATE_ADDERS or max(shape.run_lengths) == 1
 
-    @define_intrinsic(void(int64, UniTuple(int64, 3), int64, int64, int64, STRIDED, STRIDED, STRIDED))
+    @define_intrinsic(
+        void(int64, UniTuple(int64, 3), UniTuple(int64, 2), int64, int64, STRIDED, STRIDED, STRIDED)
+    )
     def multiply_block(builder: Any, *arguments: Any) -> None:
         word_count, left, right, terms, bias, addend, output, prefetch = arguments
-        block = _Block(builder, shape, left, right)
+        panel, span_totals = cgutils.unpack_tuple(builder, right)
+        block = _Block(builder, shape, left, panel)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
-        block.emit_initial_totals()
         if not shape.is_left_panel:
             with builder.if_then(has_addend):
                 block.emit_prefetches(addend)
         block.emit_prefetches(output)
-        run_stop = builder.and_(word_count, word_count.type(-sum(shape.run_lengths)))
-        block.emit_depth_loop(word_count.type(0), run_stop, shape.run_lengths, prefetch)
-        if shape.is_left_panel:
-            block.emit_depth_loop(run_stop, word_count, (1,), prefetch)
+        block.emit_products(word_count, span_totals, prefetch)
         constants = block.emit_constants(terms, bias)
         with builder.if_else(has_addend) as branches:
             for branch, operand in zip(branches, (addend, None), strict=True):

@@ -6,6 +6,7 @@ import numpy.typing as npt
 from splittune.engine.kernels.codegen.compilation import (
     HAS_AVX512,
     HAS_SEPARATE_ADDERS,
+    compile_inline,
     compile_kernel,
 )
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
@@ -18,12 +19,16 @@ from splittune.engine.kernels.codegen.matrices import (
     slice_columns,
     slice_rows,
 )
+from splittune.engine.kernels.codegen.memory import reserve_stack_bytes
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
+    HAS_INT16_SUMS,
     INT16_RUN_LENGTHS,
     RUN_LENGTH,
+    SPAN_LENGTH,
     BlockShape,
     build_integer_microkernel,
+    write_span_totals,
 )
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
@@ -49,14 +54,14 @@ if HAS_SEPARATE_ADDERS:
     _BYTE_SHAPE = BlockShape(False, 10, WEIGHT_PANEL_WIDTH, (RUN_LENGTH,))
     _INT16_SHAPE = BlockShape(True, 10, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
 else:
-    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 4, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
-    _INT16_SHAPE = BlockShape(True, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
-_BYTE_BLOCK_HEIGHT, _INT16_BLOCK_HEIGHT = _BYTE_SHAPE.row_count, _INT16_SHAPE.row_count
-_INT7_BLOCK_HEIGHT = 5
-_GRADIENT_BLOCK_HEIGHT = 4  # Divides PANEL_WIDTH.
+    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
+    _INT16_SHAPE = _BYTE_SHAPE._replace(is_int16=True)
+_BLOCK_HEIGHT = _BYTE_SHAPE.row_count
+_TALL_GRADIENT_BLOCK_HEIGHT = 5 if HAS_SEPARATE_ADDERS else 6  # Divides PANEL_WIDTH - 4.
+_GRADIENT_BLOCK_HEIGHT = 4
 _GRADIENT_STRIP_HEIGHT = 256  # Half of a tile's float32 total fits the L2 cache beside the operands.
 # In bytes per word: the blocks of half of a strip cover one panel and its header.
-_PREFETCH_STRIDE = PANEL_STRIDE * 2 * _INT7_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
+_PREFETCH_STRIDE = PANEL_STRIDE * 2 * _TALL_GRADIENT_BLOCK_HEIGHT // _GRADIENT_STRIP_HEIGHT + 2
 
 # Blocks with one row less fit any large number of rows.
 _multiply_byte_block, _multiply_short_byte_block, _multiply_int16_block, _multiply_short_int16_block = (
@@ -68,8 +73,21 @@ _multiply_tall_gradient_block, _multiply_gradient_block = (
     build_integer_microkernel(
         BlockShape(False, height, BLOCK_WIDTH, (2, 1, 1) if HAS_SEPARATE_ADDERS else _PLAIN_RUNS, True)
     )
-    for height in (_INT7_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)  # A panel has 12 * 5 + 4 columns.
+    for height in (_TALL_GRADIENT_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)
 )
+
+
+@compile_inline
+def _reserve_span_totals(depth: int) -> int:
+    span_count = count_words(depth, ElementType.INT8) // SPAN_LENGTH + 1
+    return reserve_stack_bytes(span_count * PANEL_STRIDE) if HAS_INT16_SUMS else 0
+
+
+@compile_inline
+def _write_span_totals(panel: int, stride: int, column_count: int, word_count: int, target: int) -> None:
+    if HAS_INT16_SUMS:
+        for offset in range(0, column_count * WORD_BYTES, VECTOR_BYTES):
+            write_span_totals(panel + HEADER_ROW_COUNT * stride + offset, stride, word_count, target + offset)
 
 
 @compile_kernel
@@ -89,20 +107,22 @@ def _multiply_panel(
     depth = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH)
     word_count, is_int16 = count_words(depth, inputs.element_type), inputs.element_type == ElementType.INT16
     left, scales = get_address(inputs, 0, depth_start), get_scale_address(inputs, 0, depth_start)
-    block_height = _INT16_BLOCK_HEIGHT if is_int16 else _BYTE_BLOCK_HEIGHT
-    block_count = (inputs.row_count + block_height - 1) // block_height
-    full_count = inputs.row_count - block_count * (block_height - 1)  # The other blocks are short.
+    block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
+    full_count = inputs.row_count - block_count * (_BLOCK_HEIGHT - 1)  # The other blocks are short.
     prefetch_address, prefetch_bytes = prefetch
     total_word_count = block_count * word_count * (PANEL_WIDTH // WEIGHT_PANEL_WIDTH)
     prefetch_stride = min(VECTOR_BYTES // RUN_LENGTH, prefetch_bytes // total_word_count + 1)
     panel_stride = WEIGHT_PANEL_WIDTH * WORD_BYTES
+    span_totals = _reserve_span_totals(DEPTH_BLOCK_SIZE)
     for offset in range(0, PANEL_STRIDE, panel_stride):
+        if not is_int16:
+            _write_span_totals(panel, panel_stride, WEIGHT_PANEL_WIDTH, word_count, span_totals)
         row = 0
         for index in range(block_count):
             arguments = (
                 word_count,
                 (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
-                panel,
+                (panel, span_totals),
                 panel + TERMS_ROW * panel_stride if has_terms else 0,
                 bias + offset if bias else 0,
                 (
@@ -121,7 +141,7 @@ def _multiply_panel(
                 _multiply_byte_block(*arguments)
             else:
                 _multiply_short_byte_block(*arguments)
-            row += block_height - 1 + is_full
+            row += _BLOCK_HEIGHT - 1 + is_full
             prefetch_address += word_count * prefetch_stride
         panel += (HEADER_ROW_COUNT + word_count) * panel_stride
 
@@ -162,6 +182,10 @@ def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: Pas
 @compile_kernel
 def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initialized: bool) -> None:
     """Like `float_products.accumulate_gradient`, for results of `int8_operands.pack_columns`."""
+    max_token_count = 0
+    for index in range(len(operands)):
+        max_token_count = max(max_token_count, operands[index, 2])
+    span_totals = _reserve_span_totals(max_token_count)
     for strip_start in range(0, total.row_count, _GRADIENT_STRIP_HEIGHT):
         strip = slice_rows(total, strip_start, _GRADIENT_STRIP_HEIGHT)
         for index in range(len(operands)):
@@ -173,6 +197,7 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
             for column in range(0, strip.column_count, BLOCK_WIDTH):
                 right_panel = right + column // PANEL_WIDTH * panel_bytes
                 right_block = right_panel + column % PANEL_WIDTH * WORD_BYTES
+                _write_span_totals(right_block, PANEL_STRIDE, BLOCK_WIDTH, word_count, span_totals)
                 # The first blocks of a column prefetch the next right panel, and the others a left panel.
                 is_last = column + PANEL_WIDTH >= strip.column_count
                 prefetch, prefetch_stride = (
@@ -189,16 +214,16 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                     arguments = (
                         word_count,
                         (left_block + WORDS_OFFSET, left_block, WORD_BYTES),
-                        right_block,
+                        (right_block, span_totals),
                         right_block + TERMS_OFFSET,
                         0,
                         (address if is_initialized or index else 0, strip.row_stride),
                         (address, strip.row_stride),
                         (prefetch, prefetch_stride),
                     )
-                    if HAS_SEPARATE_ADDERS and row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:
+                    if row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:
                         _multiply_tall_gradient_block(*arguments)
-                        row += _INT7_BLOCK_HEIGHT
+                        row += _TALL_GRADIENT_BLOCK_HEIGHT
                     else:
                         _multiply_gradient_block(*arguments)
                         row += _GRADIENT_BLOCK_HEIGHT
