@@ -20,6 +20,7 @@ class ElementType(IntEnum):
     INT4 = auto()
     INT7 = auto()  # Bytes with half the range of INT8, which `integer_microkernel` multiplies faster.
     INT16 = auto()
+    INT15 = auto()  # Shorts with smaller codes than INT16, so that their products need fewer sums.
     # See `compression`.
     LEVELS_4 = auto()
     LOW_RANK_LEVELS_4 = auto()
@@ -34,9 +35,14 @@ def has_byte_codes(element_type: ElementType) -> bool:
 
 
 @compile_inline
+def has_short_codes(element_type: ElementType) -> bool:
+    return element_type in (ElementType.INT16, ElementType.INT15)
+
+
+@compile_inline
 def has_integer_codes(element_type: ElementType) -> bool:
     """Return whether it is an operand type of `integer_products`."""
-    return has_byte_codes(element_type) or element_type == ElementType.INT16
+    return has_byte_codes(element_type) or has_short_codes(element_type)
 
 
 @compile_inline
@@ -44,11 +50,8 @@ def get_element_size(element_type: ElementType) -> int:
     """Return the distance between two columns in bytes. It is 0 for INT4, whose values share bytes."""
     if element_type == ElementType.FLOAT32:
         return FLOAT32_BYTES
-    return (
-        2
-        if element_type in (ElementType.BFLOAT16, ElementType.FLOAT16, ElementType.INT16)
-        else int(has_byte_codes(element_type))
-    )
+    is_short = has_short_codes(element_type) or element_type in (ElementType.BFLOAT16, ElementType.FLOAT16)
+    return 2 if is_short else int(has_byte_codes(element_type))
 
 
 @define_intrinsic(types.IntEnumMember(ElementType, types.int64)(types.int64))

@@ -123,6 +123,16 @@ def store_scalar(builder: Any, address: Any, value: Any) -> None:
     _emit_store(builder, address, value)
 
 
+@define_intrinsic(int64(int64))
+def load_int32(builder: Any, address: Any) -> Any:
+    return builder.sext(_emit_load(builder, address, INT32), address.type)
+
+
+@define_intrinsic(void(int64, int64))
+def store_int32(builder: Any, address: Any, value: Any) -> None:
+    _emit_store(builder, address, builder.trunc(value, INT32))
+
+
 @define_intrinsic(VECTOR(int64))
 def load_full_vector(builder: Any, address: Any) -> Vector:
     return _emit_load(builder, address, FLOATS)

@@ -1,7 +1,7 @@
 """The interface of the linear layers' products. Each function calls the module of its operands' type.
 
-The trace selects the types (see `precision`). FLOAT32 supports every product, INT16 those of the forward
-passes, and `precision.BYTE_TYPE` those of the backward pass.
+The trace selects the types (see `precision`). FLOAT32 supports every product, INT16 and INT15 those of
+the forward passes, and `precision.BYTE_TYPE` those of the backward pass.
 """
 
 import numpy as np
@@ -14,6 +14,7 @@ from splittune.engine.kernels.codegen.elements import (
     ElementType,
     has_byte_codes,
     has_integer_codes,
+    has_short_codes,
 )
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
@@ -106,10 +107,10 @@ def pack_copies(
 def round_rows(source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matrix, workspace: int) -> None:
     """Set a left operand to (source - subtrahend) * factors.
 
-    Only the forward passes can have a subtrahend, and only INT16 has factors.
+    Only the forward passes can have a subtrahend, and only shorts have factors.
     """
-    if target.element_type == ElementType.INT16:
-        int16_operands.quantize_rows(source, subtrahend, factors, target, workspace)
+    if has_short_codes(target.element_type):
+        int16_operands.quantize_rows(source, subtrahend, factors, target, True, workspace)
     elif has_byte_codes(target.element_type):
         int8_operands.quantize_rows(source, target, True, workspace)
     else:

@@ -1,31 +1,37 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
-"""Rounds the operands of int16 products (journal/1301, 1432).
+"""Rounds the operands of int16 products (journal/1432, 1621).
 
-Each depth block of a row has its own scale, which keeps the squared L2 norm of its codes below 2**31. By the
-Cauchy-Schwarz inequality, no product of two blocks then overflows an int32, whatever the values. A code is
-within +-MAX_INT16_CODE, so the sum of two fits an int16, as `integer_microkernel` needs.
+The scales keep the L2 norm of each span's codes below the square root of 2**31. By the Cauchy-Schwarz
+inequality, no product of two spans then overflows an int32, whatever the values. A left row of INT16 has a
+scale for each span, and a column of weights has one for a whole depth block. So has a row of INT15, whose
+spans' norms together are within that limit, so that its products need only one sum.
+
+A code is within +-MAX_INT16_CODE, so the sum of two fits an int16, as `integer_microkernel` needs.
 """
 
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import (
     HAS_SEPARATE_ADDERS,
+    Intrinsic,
     compile_inline,
     compile_kernel,
     define_intrinsic,
 )
-from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.groups import (
     GROUP_SIZE,
     load_group,
+    load_strided,
     multiply_groups,
     store_group,
     subtract_groups,
 )
-from splittune.engine.kernels.codegen.matrices import Matrix, get_address, prefetch_wide, round_up
+from splittune.engine.kernels.codegen.matrices import Matrix, get_address, prefetch_wide
 from splittune.engine.kernels.codegen.vectors import (
     FLOATS,
     INTEGERS,
@@ -36,26 +42,31 @@ from splittune.engine.kernels.codegen.vectors import (
     Vector,
     broadcast_scalar,
     compute_magnitude,
+    compute_square_root,
     emit_shuffle,
     multiply_add,
-    reduce_maximum,
-    reduce_sum,
     select_maximum,
 )
 from splittune.engine.kernels.products.integer_microkernel import (
     INT16_PAIR_STARTS,
     MAX_INT16_CODE,
     add_short_products,
-    compute_initial_total,
 )
-from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE, get_scale_address
+from splittune.engine.kernels.products.layouts import (
+    DEPTH_BLOCK_SIZE,
+    SPAN_COUNT,
+    SPAN_DEPTH,
+    get_scale_address,
+)
 
-# The square root of 2**31 is 46,340.95. Rounding adds at most sqrt(512) / 2 = 11.3 to a norm.
+# Rounding adds at most sqrt(SPAN_DEPTH) / 2 = 5.7 to a norm, and (46,320 + 4 * 5.7) * (46,320 + 5.7) < 2**31.
 _MAX_NORM = 46_320
-_MIN_NORM = 1e-15  # Exceeds the norm of any block whose squares underflow.
+_MIN_NORM = 1e-15  # Exceeds the norm of any span whose squares underflow.
 _STRIP_HEIGHT = 4
-_STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the values.
+_STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # The scales, and then the values.
 ROW_WORKSPACE_BYTES = _STRIP_HEIGHT * _STAGING_STRIDE
+_LANES = range(LANE_COUNT)
+_SPAN_LANE_COUNT = LANE_COUNT // SPAN_COUNT  # A vector of the spans' results repeats each in this many lanes.
 
 
 @define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))
@@ -76,20 +87,64 @@ def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
     return add_short_products(builder, words, emit_shuffle(builder, words, FLOATS(0.0), lanes), totals)
 
 
+def _define_reductions(lane_type: Any, combine: Intrinsic) -> tuple[Intrinsic, Intrinsic]:
+    """Return intrinsics that combine the lanes of each of four spans' vectors, and all spans' results."""
+
+    def emit_swaps(builder: Any, value: Vector, distances: tuple[int, int]) -> Vector:
+        value = builder.bitcast(value, lane_type)
+        for distance in distances:
+            swapped = emit_shuffle(builder, value, value, (lane ^ distance for lane in _LANES))
+            value = combine(builder, value, swapped)
+        return builder.bitcast(value, FLOATS)
+
+    def emit_merge(builder: Any, first: Vector, second: Vector, distance: int) -> Vector:
+        lanes = [lane for lane in range(2 * LANE_COUNT) if not lane & distance]
+        parts = (
+            emit_shuffle(builder, first, second, (lane + part for lane in lanes)) for part in (0, distance)
+        )
+        return combine(builder, *parts)
+
+    @define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR, VECTOR))
+    def reduce_each(builder: Any, *spans: Vector) -> Vector:
+        values = [builder.bitcast(span, lane_type) for span in spans]
+        halves = emit_merge(builder, values[0], values[1], 8), emit_merge(builder, values[2], values[3], 8)
+        return emit_swaps(builder, emit_merge(builder, *halves, 4), (2, 1))
+
+    @define_intrinsic(VECTOR(VECTOR))
+    def reduce_all(builder: Any, results: Vector) -> Vector:
+        return emit_swaps(builder, results, (8, 4))
+
+    return reduce_each, reduce_all
+
+
+_sum_each_span, _sum_spans = _define_reductions(FLOATS, ir.IRBuilder.fadd)
+_maximize_each_span, _maximize_spans = _define_reductions(FLOATS, select_maximum)
+_total_each_span, _total_spans = _define_reductions(INTEGERS, ir.IRBuilder.add)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def _build_headers(builder: Any, scales: Vector, totals: Vector) -> Vector:
+    """Return each span's scale and negated total, in the first 2 * SPAN_COUNT lanes."""
+    totals = builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
+    lanes = (lane // 2 % SPAN_COUNT * _SPAN_LANE_COUNT + lane % 2 * LANE_COUNT for lane in _LANES)
+    return emit_shuffle(builder, scales, totals, lanes)
+
+
 @compile_inline
-def _stage_block(
-    source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matrix, row: int, start: int, staging: int
-) -> None:
-    """Stage the values of one depth block with the factor that turns them into codes, and store its scale."""
+def _stage_span(
+    operands: tuple[Matrix, Matrix, Matrix, Matrix], row: int, start: int, span: int, staging: int
+) -> tuple[Vector, Vector]:
+    """Stage a span of the depth block at start. Return partial sums of squares and largest magnitudes."""
+    (source, subtrahend, factors, target), span_start = operands, start + span * SPAN_DEPTH
     squares = magnitudes = broadcast_scalar(0.0)
-    for column in range(start, min(start + DEPTH_BLOCK_SIZE, source.column_count), GROUP_SIZE):
+    for column in range(span_start, min(span_start + SPAN_DEPTH, source.column_count), GROUP_SIZE):
         group = load_group(source, row, column)
         if subtrahend.address:
             group = subtract_groups(group, load_group(subtrahend, row, column))
         group = multiply_groups(group, load_group(factors, 0, column))
         prefetch_wide(source, row + 2, column)
         for offset in (0, VECTOR_BYTES):
-            memory.prefetch_line(get_address(target, row, column) + offset)
+            memory.prefetch_line(target.address + row * target.row_stride + 2 * column + offset)
         store_group(staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES, group)
         first, second, third, fourth = group
         low_squares = multiply_add(first, first, second * second)
@@ -97,36 +152,68 @@ def _stage_block(
         low_magnitudes = select_maximum(compute_magnitude(first), compute_magnitude(second))
         high_magnitudes = select_maximum(compute_magnitude(third), compute_magnitude(fourth))
         magnitudes = select_maximum(magnitudes, select_maximum(low_magnitudes, high_magnitudes))
-    norm = np.sqrt(reduce_sum(squares)) + np.float32(_MIN_NORM)
-    # A value that is not finite makes the scale so, and with it every output.
-    scale = select_maximum(
-        broadcast_scalar(norm * np.float32(1 / _MAX_NORM)),
-        reduce_maximum(magnitudes) * np.float32(1 / MAX_INT16_CODE),
+    return squares, magnitudes
+
+
+@compile_inline
+def _stage_block(
+    operands: tuple[Matrix, Matrix, Matrix, Matrix], is_left: bool, row: int, start: int, staging: int
+) -> None:
+    """Stage the values of one depth block, and its spans' scales."""
+    first, second = (
+        _stage_span(operands, row, start, 0, staging),
+        _stage_span(operands, row, start, 1, staging),
     )
-    memory.store_full_vector(staging, 1.0 / scale)
-    memory.store_float32(get_scale_address(target, row, start), 1, scale)
+    third, fourth = (
+        _stage_span(operands, row, start, 2, staging),
+        _stage_span(operands, row, start, 3, staging),
+    )
+    norms = compute_square_root(_sum_each_span(first[0], second[0], third[0], fourth[0])) + _MIN_NORM
+    magnitudes = _maximize_each_span(first[1], second[1], third[1], fourth[1])
+    # A value that is not finite makes a scale so, and with it every output.
+    scales = select_maximum(norms * (1 / _MAX_NORM), magnitudes * (1 / MAX_INT16_CODE))
+    if operands[3].element_type == ElementType.INT15:
+        scales = select_maximum(_sum_spans(norms) * (1 / _MAX_NORM), _maximize_spans(scales))
+    elif not is_left:
+        scales = select_maximum(_sum_spans(scales) * (1 / SPAN_COUNT), _maximize_spans(scales))
+    memory.store_full_vector(staging, scales)
+
+
+@compile_inline
+def _encode_span(staging: int, span: int, value_count: int, address: int) -> Vector:
+    """Store a span's codes in the depth block at address, and return partial sums of its pairs' products."""
+    factor = broadcast_scalar(
+        np.float32(1) / memory.load_scalar(staging + span * _SPAN_LANE_COUNT * FLOAT32_BYTES)
+    )
+    totals = broadcast_scalar(0.0)
+    for column in range(span * SPAN_DEPTH, min((span + 1) * SPAN_DEPTH, value_count), GROUP_SIZE):
+        group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+        low, high = _encode_words(group[0], group[1], factor), _encode_words(group[2], group[3], factor)
+        memory.store_full_vector(address + 2 * column, low)
+        memory.store_full_vector(address + 2 * column + VECTOR_BYTES, high)
+        if HAS_SEPARATE_ADDERS:
+            totals = _add_pair_products(high, _add_pair_products(low, totals))
+    return totals
 
 
 @compile_inline
 def _encode_block(staging: int, target: Matrix, row: int, start: int) -> None:
-    factor, address = memory.load_full_vector(staging), get_address(target, row, start)
-    value_count = round_up(min(DEPTH_BLOCK_SIZE, target.column_count - start), GROUP_SIZE)
-    totals = broadcast_scalar(0.0)
-    for index in range(value_count // (2 * LANE_COUNT)):
-        values = staging + (1 + 2 * index) * VECTOR_BYTES
-        words = _encode_words(
-            memory.load_full_vector(values), memory.load_full_vector(values + VECTOR_BYTES), factor
-        )
-        memory.store_full_vector(address + index * VECTOR_BYTES, words)
-        if HAS_SEPARATE_ADDERS:
-            totals = _add_pair_products(words, totals)
-    total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
-    memory.store_float32(total_address, 1, compute_initial_total(totals))
+    count, address = target.column_count - start, get_address(target, row, start)
+    totals = _total_each_span(
+        _encode_span(staging, 0, count, address),
+        _encode_span(staging, 1, count, address),
+        _encode_span(staging, 2, count, address),
+        _encode_span(staging, 3, count, address),
+    )
+    if target.element_type == ElementType.INT15:
+        totals = _total_spans(totals)
+    headers = _build_headers(memory.load_full_vector(staging), totals)
+    memory.store_float32(get_scale_address(target, row, start), 2 * SPAN_COUNT, headers)
 
 
 @compile_kernel
 def quantize_rows(
-    source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matrix, workspace: int
+    source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matrix, is_left: bool, workspace: int
 ) -> None:
     """Set the rows of target to (source - subtrahend) * factors, using ROW_WORKSPACE_BYTES.
 
@@ -138,6 +225,7 @@ def quantize_rows(
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
             for row in rows:
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
-                _stage_block(source, subtrahend, factors, target, row, start, staging)
+                memory.prefetch_line(get_scale_address(target, row, start))
+                _stage_block((source, subtrahend, factors, target), is_left, row, start, staging)
             for row in rows:
                 _encode_block(workspace + (row - first_row) * _STAGING_STRIDE, target, row, start)

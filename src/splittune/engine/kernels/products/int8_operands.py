@@ -66,7 +66,6 @@ from splittune.engine.kernels.products.integer_microkernel import (
     MAX_RIGHT_CODE,
     MAX_SPAN_NORM,
     RUN_LENGTH,
-    SPAN_LENGTH,
     add_byte_products,
     compute_initial_total,
 )
@@ -74,6 +73,7 @@ from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
     PANEL_STRIDE,
     PANEL_WIDTH,
+    SPAN_DEPTH,
     TERMS_OFFSET,
     TOTALS_OFFSET,
     WORD_BYTES,
@@ -88,7 +88,6 @@ _BYTES = ir.VectorType(ir.IntType(8), VECTOR_BYTES)
 _MIN_MAGNITUDE = 2.0**-100  # Its reciprocal is finite.
 # The signs within the rotation's first two stages keep it from concentrating a constant in one value.
 _SIGNS = [[(-1.0) ** (lane & mask).bit_count() for lane in range(LANE_COUNT)] for mask in (0b0110, 0b1011)]
-_SPAN_DEPTH = SPAN_LENGTH * WORD_BYTES
 _STRIP_HEIGHT = 4
 _ROTATED_ROW_COUNT = 2 if HAS_AVX512 else 1  # At a time.
 _STAGING_STRIDE = VECTOR_BYTES + DEPTH_BLOCK_SIZE * FLOAT32_BYTES  # A factor, and then the rotated values.
@@ -251,9 +250,9 @@ def _store_scale(
     max_code = broadcast_scalar(_get_max_code(target.element_type, is_left))
     if HAS_INT16_SUMS:
         depth, factor, largest = min(DEPTH_BLOCK_SIZE, target.column_count - start), 1.0 / magnitude, zero
-        for span_start in range(0, depth, _SPAN_DEPTH):
+        for span_start in range(0, depth, SPAN_DEPTH):
             squares = zero, zero
-            for column in range(span_start, min(span_start + _SPAN_DEPTH, depth), GROUP_SIZE):
+            for column in range(span_start, min(span_start + SPAN_DEPTH, depth), GROUP_SIZE):
                 group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
                 squares = _add_half_squares(squares, group, factor)
             largest = select_maximum(largest, max(reduce_sum(squares[0]), reduce_sum(squares[1])))
@@ -343,9 +342,9 @@ def _center_rows(group: Group, mean: Vector, row_count: int) -> Group:
 def _compute_span_squares(source: Matrix, mean: Vector, factor: Vector) -> Vector:
     """Return the largest squared norm of a span's half, for 16 columns of (source - mean) * factor."""
     largest = zero = broadcast_scalar(0.0)
-    for span_start in range(0, source.row_count, _SPAN_DEPTH):
+    for span_start in range(0, source.row_count, SPAN_DEPTH):
         squares = zero, zero
-        for row in range(span_start, min(span_start + _SPAN_DEPTH, source.row_count), WORD_BYTES):
+        for row in range(span_start, min(span_start + SPAN_DEPTH, source.row_count), WORD_BYTES):
             group = load_strided(source.address + row * source.row_stride, source.row_stride)
             squares = _add_half_squares(squares, _center_rows(group, mean, source.row_count - row), factor)
         largest = select_maximum(largest, select_maximum(squares[0], squares[1]))

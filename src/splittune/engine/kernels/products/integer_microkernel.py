@@ -13,8 +13,9 @@ instead of two, by Winograd's identity (journal/0280, 1431):
 With INT7, a pair is the first two words of each whole run of four, and its sums fit a byte because left[1]
 has no offset.
 
-Without VNNI, each half of a word sums its byte products in an int16, over a span of SPAN_LENGTH words
-(journal/1620). Each span has its own initial totals; see `write_span_totals`.
+A shorter sum allows larger codes, so some totals restart after each span of words, from that span's initial
+totals. INT16 adds its spans in float32 (journal/1621). Without VNNI, each half of a word sums its byte
+products in an int16, and the spans are added in int32 (journal/1620).
 """
 
 import contextlib
@@ -59,10 +60,11 @@ from splittune.engine.kernels.codegen.vectors import (
 from splittune.engine.kernels.products.layouts import (
     HEADER_ROW_COUNT,
     PANEL_STRIDE,
+    ROW_HEADER_BYTES,
     SCALES_ROW,
+    SPAN_DEPTH,
     TERMS_OFFSET,
     TOTALS_OFFSET,
-    TOTALS_ROW,
     WORD_BYTES,
 )
 from splittune.engine.kernels.products.microkernel import STRIDED, emit_cell_address
@@ -73,7 +75,7 @@ MAX_INT16_CODE = 2**14 - 1
 HAS_INT16_SUMS = HAS_AVX2 and not HAS_VNNI
 # With int16 sums, two products must not saturate: 2 * (2 * MAX_CODE) * MAX_RIGHT_CODE < 2**15.
 MAX_RIGHT_CODE = 64 if HAS_INT16_SUMS else MAX_CODE
-SPAN_LENGTH = 32  # In words.
+BYTE_SPAN_LENGTH = SPAN_DEPTH // WORD_BYTES
 # The largest L2 norm of the 64 values that share an int16 sum. Rounding adds at most 4, and 181**2 < 2**15.
 MAX_SPAN_NORM = 176
 RUN_LENGTH = 4  # In words.
@@ -146,9 +148,9 @@ def compute_initial_total(builder: Any, totals: Vector) -> Vector:
 
 @define_intrinsic(void(int64, int64, int64, int64))
 def write_span_totals(builder: Any, words: Any, stride: Any, word_count: Any, target: Any) -> None:
-    """Write the initial totals of each span of 16 columns. stride is between the rows of words and target."""
+    """Write the int16 initial totals of 16 columns of bytes. words and target have the same stride."""
     offsets, sums = INTEGERS(MAX_CODE * 0x01010101), cgutils.alloca_once(builder, FLOATS)
-    with _emit_span_loop(builder, word_count) as (span, start, stop):
+    with _emit_span_loop(builder, word_count, word_count.type(BYTE_SPAN_LENGTH)) as (span, start, stop):
         builder.store(FLOATS(0.0), sums)
         with cgutils.for_range(builder, stop, start=start) as loop:
             right = load_full_vector(builder, emit_address(builder, words, loop.index, stride))
@@ -158,12 +160,18 @@ def write_span_totals(builder: Any, words: Any, stride: Any, word_count: Any, ta
 
 
 @contextlib.contextmanager
-def _emit_span_loop(builder: Any, word_count: Any) -> Iterator[tuple[Any, Any, Any]]:
-    """Yield a span's index, its first word and the end of its words."""
-    length = word_count.type(SPAN_LENGTH)
-    with cgutils.for_range_slice(builder, length.type(0), word_count, length) as (start, span):
-        stop = builder.add(start, length)
-        yield span, start, builder.select(builder.icmp_signed("<", stop, word_count), stop, word_count)
+def _emit_span_loop(builder: Any, word_count: Any, length: Any) -> Iterator[tuple[Any, Any, Any]]:
+    """Yield a span's index, its first word and the end of its words. There is at least one span."""
+    index, body = cgutils.alloca_once_value(builder, length.type(0)), builder.append_basic_block()
+    builder.branch(body)
+    builder.position_at_end(body)
+    span = builder.load(index)
+    start = builder.mul(span, length)
+    has_next = builder.icmp_signed("<", stop := builder.add(start, length), word_count)
+    yield span, start, builder.select(has_next, stop, word_count)
+    builder.store(builder.add(span, span.type(1)), index)
+    builder.cbranch(has_next, body, end := builder.append_basic_block())
+    builder.position_at_end(end)
 
 
 def _emit_opaque_copy(builder: Any, address: Any) -> Any:
@@ -177,10 +185,14 @@ def _load_word(builder: Any, address: Any, offset: int) -> Vector:
 
 def _load_codes(builder: Any, address: Any, offset: int) -> Vector:
     """Like `_load_word`, whose vbroadcastss slows integer additions on Zen 4 (journal/1431)."""
-    if not HAS_SEPARATE_ADDERS:
+    if not (HAS_SEPARATE_ADDERS or HAS_INT16_SUMS):
         return _load_word(builder, address, offset)
     pointer = builder.inttoptr(builder.add(address, address.type(offset)), cgutils.voidptr_t)
-    return emit_assembly(builder, "vpbroadcastd $1, $0", "=v,p", FLOATS, pointer)
+    lane_count = LANE_COUNT if HAS_AVX512_BYTES else LANE_COUNT // 2
+    codes = emit_assembly(
+        builder, "vpbroadcastd $1, $0", "=v,p", ir.VectorType(ir.FloatType(), lane_count), pointer
+    )
+    return emit_shuffle(builder, codes, codes, (lane % lane_count for lane in range(LANE_COUNT)))
 
 
 class BlockShape(NamedTuple):
@@ -206,22 +218,48 @@ class _Block:
             for cell in itertools.product(range(shape.row_count), self._vector_indexes)
         }
 
-    def emit_products(self, word_count: Any, span_totals: Any, prefetch: Any) -> None:
-        builder = self._builder
-        if self._shape.is_int16 or not HAS_INT16_SUMS:
-            self._emit_initial_totals(self._load_row(self._right, TOTALS_ROW))
+    def emit_products(self, word_count: Any, span_length: Any, span_totals: Any, prefetch: Any) -> None:
+        builder, is_int16 = self._builder, self._shape.is_int16
+        if not (is_int16 or HAS_INT16_SUMS):
+            self._emit_initial_totals(span_totals, self._left_scales)
             self._emit_words(word_count.type(0), word_count, prefetch)
             return
-        wide_totals = {cell: cgutils.alloca_once_value(builder, FLOATS(0.0)) for cell in self._totals}
-        with _emit_span_loop(builder, word_count) as (span, start, stop):
-            self._emit_initial_totals(
-                self._load_row(emit_address(builder, span_totals, span, self._right_stride), 0)
-            )
+        # LLVM would spill the sums of the earlier spans to unaligned addresses.
+        buffer = cgutils.alloca_once(builder, FLOATS, len(self._totals))
+        buffer.align = VECTOR_BYTES
+        address = _emit_opaque_copy(builder, builder.ptrtoint(buffer, word_count.type))
+        sums = {
+            cell: emit_address(builder, address, index, VECTOR_BYTES)
+            for index, cell in enumerate(self._totals)
+        }
+        with _emit_span_loop(builder, word_count, span_length) as (span, start, stop):
+            headers = emit_address(builder, self._left_scales, span, ROW_HEADER_BYTES)
+            self._emit_initial_totals(emit_address(builder, span_totals, span, self._right_stride), headers)
             self._emit_words(start, stop, prefetch)
-            for cell, total in wide_totals.items():
-                sums, ones = builder.load(self._totals[cell]), INTEGERS(0x00010001)
-                builder.store(add_short_products(builder, sums, ones, builder.load(total)), total)
-        self._totals = wide_totals
+            with builder.if_else(cgutils.is_null(builder, span)) as branches:
+                for branch, is_first in zip(branches, (True, False), strict=True):
+                    with branch:
+                        for cell, address in sums.items():
+                            earlier = (
+                                FLOATS(-0.0 if is_int16 else 0.0)
+                                if is_first
+                                else load_full_vector(builder, address)
+                            )
+                            builder.store(self._add_span(cell, headers, earlier), self._totals[cell])
+            with builder.if_then(builder.icmp_signed("<", stop, word_count)):
+                for cell, address in sums.items():
+                    store_full_vector(builder, address, builder.load(self._totals[cell]))
+
+    def _add_span(self, cell: tuple[int, int], headers: Any, earlier: Vector) -> Vector:
+        builder, total = self._builder, self._builder.load(self._totals[cell])
+        if not self._shape.is_int16:
+            return add_short_products(builder, total, INTEGERS(0x00010001), earlier)
+        return multiply_add(
+            builder, self._convert_total(total), self._load_header(headers, cell[0], 0), earlier
+        )
+
+    def _convert_total(self, total: Vector) -> Vector:
+        return self._builder.sitofp(self._builder.bitcast(total, INTEGERS), FLOATS)
 
     def _emit_words(self, start: Any, stop: Any, prefetch: Any) -> None:
         run_stop = self._builder.and_(stop, stop.type(-sum(self._shape.run_lengths)))
@@ -229,12 +267,14 @@ class _Block:
         if self._shape.is_left_panel:
             self._emit_depth_loop(run_stop, stop, (1,), prefetch)
 
-    def _emit_initial_totals(self, column_totals: list[Vector]) -> None:
-        builder, shape = self._builder, self._shape
+    def _emit_initial_totals(self, address: Any, headers: Any) -> None:
+        builder, shape, column_totals = self._builder, self._shape, self._load_row(address, 0)
         for (row, index), total in self._totals.items():
             value = builder.bitcast(column_totals[index], INTEGERS)
             if max(shape.run_lengths) > 1:
-                row_total = self._load_header(row, TOTALS_OFFSET if shape.is_left_panel else FLOAT32_BYTES)
+                row_total = self._load_header(
+                    headers, row, TOTALS_OFFSET if shape.is_left_panel else FLOAT32_BYTES
+                )
                 value = builder.add(value, builder.bitcast(row_total, INTEGERS))
             builder.store(builder.bitcast(value, FLOATS), total)
 
@@ -291,16 +331,21 @@ class _Block:
         """Convert the totals to outputs. addend is None if absent."""
         builder, column_scales = self._builder, self._load_row(self._right, SCALES_ROW)
         for row in range(self._shape.row_count):
-            row_scale = self._load_header(row, 0)
-            row_term = self._load_header(row, TERMS_OFFSET) if self._shape.is_left_panel else FLOATS(1.0)
+            row_scale = self._load_header(self._left_scales, row, 0)
+            row_term = (
+                self._load_header(self._left_scales, row, TERMS_OFFSET)
+                if self._shape.is_left_panel
+                else FLOATS(1.0)
+            )
             for index in self._vector_indexes:
                 value = FLOATS(-0.0)
                 if addend is not None:
                     value = load_full_vector(builder, emit_cell_address(builder, addend, row, index))
                 value = multiply_add(builder, constants[index], row_term, value)
-                total = builder.bitcast(builder.load(self._totals[row, index]), INTEGERS)
-                product = builder.fmul(builder.sitofp(total, FLOATS), column_scales[index])
-                value = multiply_add(builder, product, row_scale, value)
+                total = builder.load(self._totals[row, index])
+                if not self._shape.is_int16:
+                    total = builder.fmul(self._convert_total(total), row_scale)
+                value = multiply_add(builder, total, column_scales[index], value)
                 store_full_vector(builder, emit_cell_address(builder, output, row, index), value)
 
     def _emit_run(self, left_rows: list[Any], right: Any, words: range) -> None:
@@ -337,10 +382,8 @@ class _Block:
             for offset in offsets
         ]
 
-    def _load_header(self, row: int, offset: int) -> Vector:
-        return _load_word(
-            self._builder, emit_address(self._builder, self._left_scales, row, self._left_stride), offset
-        )
+    def _load_header(self, headers: Any, row: int, offset: int) -> Vector:
+        return _load_word(self._builder, emit_address(self._builder, headers, row, self._left_stride), offset)
 
 
 def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
@@ -348,25 +391,25 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
 
     Its arguments are those of `build_microkernel`, without is_bfloat16, except for these:
         left: (address of the first word, address of the first scale, stride between rows).
-        right: the addresses of the block's first column in an integer panel, and in the result of
-            `write_span_totals`, which only bytes with HAS_INT16_SUMS need.
+        right: (address of the block's first column in an integer panel, that of its first span's initial
+            totals, words in a span).
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
     """
     assert HAS_SEPARATE_ADDERS or max(shape.run_lengths) == 1
 
     @define_intrinsic(
-        void(int64, UniTuple(int64, 3), UniTuple(int64, 2), int64, int64, STRIDED, STRIDED, STRIDED)
+        void(int64, UniTuple(int64, 3), UniTuple(int64, 3), int64, int64, STRIDED, STRIDED, STRIDED)
     )
     def multiply_block(builder: Any, *arguments: Any) -> None:
         word_count, left, right, terms, bias, addend, output, prefetch = arguments
-        panel, span_totals = cgutils.unpack_tuple(builder, right)
+        panel, span_totals, span_length = cgutils.unpack_tuple(builder, right)
         block = _Block(builder, shape, left, panel)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
         if not shape.is_left_panel:
             with builder.if_then(has_addend):
                 block.emit_prefetches(addend)
         block.emit_prefetches(output)
-        block.emit_products(word_count, span_totals, prefetch)
+        block.emit_products(word_count, span_length, span_totals, prefetch)
         constants = block.emit_constants(terms, bias)
         with builder.if_else(has_addend) as branches:
             for branch, operand in zip(branches, (addend, None), strict=True):

@@ -9,7 +9,12 @@ from splittune.engine.kernels.codegen.compilation import (
     compile_inline,
     compile_kernel,
 )
-from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
+from splittune.engine.kernels.codegen.elements import (
+    FLOAT32_BYTES,
+    ElementType,
+    has_byte_codes,
+    has_short_codes,
+)
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
@@ -22,10 +27,10 @@ from splittune.engine.kernels.codegen.matrices import (
 from splittune.engine.kernels.codegen.memory import reserve_stack_bytes
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
+    BYTE_SPAN_LENGTH,
     HAS_INT16_SUMS,
     INT16_RUN_LENGTHS,
     RUN_LENGTH,
-    SPAN_LENGTH,
     BlockShape,
     build_integer_microkernel,
     write_span_totals,
@@ -35,12 +40,15 @@ from splittune.engine.kernels.products.layouts import (
     HEADER_ROW_COUNT,
     PANEL_STRIDE,
     PANEL_WIDTH,
+    SPAN_DEPTH,
     TERMS_OFFSET,
     TERMS_ROW,
+    TOTALS_ROW,
     WEIGHT_PANEL_WIDTH,
     WORD_BYTES,
     WORDS_OFFSET,
     PassOperands,
+    count_panel_rows,
     count_words,
     get_packed_size,
     get_scale_address,
@@ -79,15 +87,22 @@ _multiply_tall_gradient_block, _multiply_gradient_block = (
 
 @compile_inline
 def _reserve_span_totals(depth: int) -> int:
-    span_count = count_words(depth, ElementType.INT8) // SPAN_LENGTH + 1
-    return reserve_stack_bytes(span_count * PANEL_STRIDE) if HAS_INT16_SUMS else 0
+    return reserve_stack_bytes((depth // SPAN_DEPTH + 1) * PANEL_STRIDE) if HAS_INT16_SUMS else 0
 
 
 @compile_inline
-def _write_span_totals(panel: int, stride: int, column_count: int, word_count: int, target: int) -> None:
-    if HAS_INT16_SUMS:
-        for offset in range(0, column_count * WORD_BYTES, VECTOR_BYTES):
-            write_span_totals(panel + HEADER_ROW_COUNT * stride + offset, stride, word_count, target + offset)
+def _prepare_columns(
+    panel: int, stride: int, column_count: int, word_count: int, left_type: ElementType, workspace: int
+) -> tuple[int, int, int]:
+    """Return the microkernel's right operand. workspace is a result of `_reserve_span_totals`."""
+    words = panel + HEADER_ROW_COUNT * stride
+    if left_type == ElementType.INT16:
+        return panel, words + word_count * stride, count_words(SPAN_DEPTH, left_type)
+    if not (HAS_INT16_SUMS and has_byte_codes(left_type)):
+        return panel, panel + TOTALS_ROW * stride, word_count
+    for offset in range(0, column_count * WORD_BYTES, VECTOR_BYTES):
+        write_span_totals(words + offset, stride, word_count, workspace + offset)
+    return panel, workspace, BYTE_SPAN_LENGTH
 
 
 @compile_kernel
@@ -105,7 +120,7 @@ def _multiply_panel(
     """
     inputs, addend, outputs = operands
     depth = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH)
-    word_count, is_int16 = count_words(depth, inputs.element_type), inputs.element_type == ElementType.INT16
+    word_count, is_int16 = count_words(depth, inputs.element_type), has_short_codes(inputs.element_type)
     left, scales = get_address(inputs, 0, depth_start), get_scale_address(inputs, 0, depth_start)
     block_count = (inputs.row_count + _BLOCK_HEIGHT - 1) // _BLOCK_HEIGHT
     full_count = inputs.row_count - block_count * (_BLOCK_HEIGHT - 1)  # The other blocks are short.
@@ -115,14 +130,15 @@ def _multiply_panel(
     panel_stride = WEIGHT_PANEL_WIDTH * WORD_BYTES
     span_totals = _reserve_span_totals(DEPTH_BLOCK_SIZE)
     for offset in range(0, PANEL_STRIDE, panel_stride):
-        if not is_int16:
-            _write_span_totals(panel, panel_stride, WEIGHT_PANEL_WIDTH, word_count, span_totals)
+        right = _prepare_columns(
+            panel, panel_stride, WEIGHT_PANEL_WIDTH, word_count, inputs.element_type, span_totals
+        )
         row = 0
         for index in range(block_count):
             arguments = (
                 word_count,
                 (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
-                (panel, span_totals),
+                right,
                 panel + TERMS_ROW * panel_stride if has_terms else 0,
                 bias + offset if bias else 0,
                 (
@@ -143,7 +159,7 @@ def _multiply_panel(
                 _multiply_short_byte_block(*arguments)
             row += _BLOCK_HEIGHT - 1 + is_full
             prefetch_address += word_count * prefetch_stride
-        panel += (HEADER_ROW_COUNT + word_count) * panel_stride
+        panel += count_panel_rows(depth, inputs.element_type) * panel_stride
 
 
 @compile_kernel
@@ -197,7 +213,9 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
             for column in range(0, strip.column_count, BLOCK_WIDTH):
                 right_panel = right + column // PANEL_WIDTH * panel_bytes
                 right_block = right_panel + column % PANEL_WIDTH * WORD_BYTES
-                _write_span_totals(right_block, PANEL_STRIDE, BLOCK_WIDTH, word_count, span_totals)
+                columns = _prepare_columns(
+                    right_block, PANEL_STRIDE, BLOCK_WIDTH, word_count, ElementType.INT8, span_totals
+                )
                 # The first blocks of a column prefetch the next right panel, and the others a left panel.
                 is_last = column + PANEL_WIDTH >= strip.column_count
                 prefetch, prefetch_stride = (
@@ -214,7 +232,7 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                     arguments = (
                         word_count,
                         (left_block + WORDS_OFFSET, left_block, WORD_BYTES),
-                        (right_block, span_totals),
+                        columns,
                         right_block + TERMS_OFFSET,
                         0,
                         (address if is_initialized or index else 0, strip.row_stride),

@@ -15,6 +15,7 @@ class ProductTypes:
     name: str = "float32"  # For the status.
     # Of both passes. An ill-conditioned step's scalar can change sign in int8 or bfloat16 (journal/0654).
     forward: ElementType = ElementType.FLOAT32
+    difference: ElementType = ElementType.FLOAT32  # Of the inputs' minus - plus, which needs less precision.
     backward: ElementType = ElementType.FLOAT32  # Of the inputs' and the weights' gradients.
     derivatives: ElementType = ElementType.FLOAT32  # Those of the activations, which the forward pass saves.
     muon: ElementType = ElementType.FLOAT32
@@ -27,6 +28,7 @@ def select_product_types(precision: Precision) -> ProductTypes:
     return ProductTypes(
         name="int16",
         forward=ElementType.INT16,
+        difference=ElementType.INT15,
         backward=BYTE_TYPE,
         derivatives=ElementType.BFLOAT16,
         muon=ElementType.BFLOAT16 if HAS_NATIVE_BFLOAT16 else ElementType.FLOAT32,

@@ -6,6 +6,7 @@ from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
+    clear_matrix,
     load_wide,
     round_up,
     slice_rows,
@@ -24,11 +25,14 @@ from splittune.engine.kernels.products.layouts import (
     HEADER_ROW_COUNT,
     PANEL_STRIDE,
     PANEL_WIDTH,
+    ROW_HEADER_BYTES,
+    SPAN_COUNT,
     TERMS_OFFSET,
     TOTALS_OFFSET,
     WEIGHT_PANEL_WIDTH,
     WORD_BYTES,
     WORDS_OFFSET,
+    count_panel_rows,
     count_words,
     get_scale_address,
     get_weights_size,
@@ -60,23 +64,30 @@ def pack_weight_panel(
     rows = Matrix(workspace, _ROW_STRIDE, columns.row_count, depth, element_type)
     if element_type == ElementType.INT16:
         factors = slice_rows(calibration, WEIGHT_FACTORS_ROW, 1)
-        int16_operands.quantize_rows(columns, ABSENT_MATRIX, factors, rows, panel)
+        int16_operands.quantize_rows(columns, ABSENT_MATRIX, factors, rows, False, panel)
     else:
         int8_operands.quantize_rows(columns, rows, False, panel)
-    for offset in range(0, WORDS_OFFSET, VECTOR_BYTES):
-        memory.store_full_vector(panel + offset, 0.0)
-    for index in range(columns.row_count):
-        source, target = get_scale_address(rows, index, 0), panel + index * WORD_BYTES
-        memory.store_scalar(target, memory.load_scalar(source))
-        memory.store_scalar(target + TOTALS_OFFSET, memory.load_scalar(source + FLOAT32_BYTES))
-        if calibration.address:
-            memory.store_scalar(target + TERMS_OFFSET, _multiply_by_centers(columns, index, calibration))
     transpose_matrix(
         Matrix(workspace, _ROW_STRIDE, PANEL_WIDTH, word_count, ElementType.FLOAT32),
         Matrix(panel + WORDS_OFFSET, PANEL_STRIDE, word_count, PANEL_WIDTH, ElementType.FLOAT32),
     )
+    span_totals = panel + WORDS_OFFSET + word_count * PANEL_STRIDE
+    clear_matrix(Matrix(panel, PANEL_STRIDE, HEADER_ROW_COUNT, PANEL_WIDTH, ElementType.FLOAT32))
+    clear_matrix(Matrix(span_totals, PANEL_STRIDE, SPAN_COUNT, PANEL_WIDTH, ElementType.FLOAT32))
+    for index in range(columns.row_count):
+        source, offset, total = get_scale_address(rows, index, 0), index * WORD_BYTES, 0
+        memory.store_scalar(panel + offset, memory.load_scalar(source))
+        for span in range(SPAN_COUNT if element_type == ElementType.INT16 else 1):
+            span_total = memory.load_int32(source + span * ROW_HEADER_BYTES + FLOAT32_BYTES)
+            memory.store_int32(span_totals + span * PANEL_STRIDE + offset, span_total)
+            total += span_total
+        memory.store_int32(panel + TOTALS_OFFSET + offset, total)
+        if calibration.address:
+            memory.store_scalar(
+                panel + TERMS_OFFSET + offset, _multiply_by_centers(columns, index, calibration)
+            )
     for start in range(panel, panel + PANEL_STRIDE, WEIGHT_PANEL_WIDTH * WORD_BYTES):
-        for row in range(HEADER_ROW_COUNT + word_count):
+        for row in range(count_panel_rows(round_up(depth, PANEL_WIDTH), element_type)):
             for offset in range(0, WEIGHT_PANEL_WIDTH * WORD_BYTES, VECTOR_BYTES):
                 memory.store_nontemporal(
                     address, memory.load_full_vector(start + row * PANEL_STRIDE + offset)

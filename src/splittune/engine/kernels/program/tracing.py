@@ -310,7 +310,7 @@ class Trace:
         """Return the left operands of the plus pass and of the difference."""
         calibration, element_type = self._weights.calibration, self._weights.types.forward
         centers, factors = (calibration.get_row(weight_name, row) for row in (CENTERS_ROW, INPUT_FACTORS_ROW))
-        plus, difference = inputs.plus, Operand(inputs.plus.width, element_type)
+        plus, difference = inputs.plus, Operand(inputs.plus.width, self._weights.types.difference)
         if centers is not ABSENT:
             self._emit_instruction(Opcode.SAMPLE, plus, calibration.get_samples(weight_name))
             plus = self._emit_instruction(
