@@ -28,12 +28,13 @@ _pack_weights, _quantize_rows, _multiply_passes = map(
 )
 
 
-def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_magnitude():
+@pytest.mark.parametrize("group_count", [1, 2, 3, 8])
+def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_magnitude(group_count):
     identity, arenas = np.eye(PANEL_WIDTH, dtype=np.float32), [Arena(), Arena(), Arena()]
-    values = np.concatenate([identity, -identity])
+    values, depth = np.tile(np.concatenate([identity, -identity]), group_count), group_count * PANEL_WIDTH
     workspace = arenas[0].reserve_bytes(PACKING_WORKSPACE_BYTES + ROW_WORKSPACE_BYTES)
-    weights = arenas[1].reserve_bytes(get_weights_size(PANEL_WIDTH, len(values), BYTE_TYPE))
-    row_stride = get_row_stride(PANEL_WIDTH, BYTE_TYPE)
+    weights = arenas[1].reserve_bytes(get_weights_size(depth, len(values), BYTE_TYPE))
+    row_stride = get_row_stride(depth, BYTE_TYPE)
     address = arenas[2].reserve_bytes(get_row_capacity(len(values)) * row_stride)
     inputs = Matrix(address, row_stride, *values.shape, BYTE_TYPE)
     outputs = np.full((get_row_capacity(len(values)), len(values)), np.nan, np.float32)[: len(values)]
@@ -43,7 +44,7 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
     operands = PassOperands(inputs, ABSENT_MATRIX, view_array(outputs))
     _multiply_passes(weights, 0, operands, PassOperands(*[ABSENT_MATRIX] * 3))
 
-    np.testing.assert_allclose(outputs, values @ values.T, atol=0.01)
+    np.testing.assert_allclose(outputs, values @ values.T, atol=0.01 * group_count)
 
 
 # The second count exceeds the longest microbatch, which ends with a note of 65,535 tokens.
@@ -80,3 +81,23 @@ def test_product_is_exact_for_each_combination_of_extreme_codes(token_count):
     _accumulate_gradient(np.array([[*addresses, token_count]]), view_array(total), False)
 
     np.testing.assert_allclose(total, left.T @ right, rtol=1e-6)
+
+
+@pytest.mark.parametrize("magnitude", [1e-22, 1, 1e20])
+def test_parallel_columns_do_not_overflow(magnitude):
+    """Each column meets itself, with any number of nonzero values. Squares of magnitude leave the range."""
+    rng, arenas, token_count = np.random.default_rng(0), [Arena(), Arena()], 300
+    is_used = np.arange(token_count)[:, None] < np.geomspace(2, token_count, PANEL_WIDTH)
+    values = (is_used * rng.choice([-1, 1], is_used.shape) * rng.uniform(0.8, 1, is_used.shape)).astype("f4")
+    addresses = [
+        arena.reserve_bytes(get_packed_size(token_count, PANEL_WIDTH, BYTE_TYPE)) for arena in arenas
+    ]
+    for address, factor, is_left in zip(addresses, (magnitude, 1), (True, False), strict=True):
+        scaled = values * np.float32(factor)
+        _pack_columns(view_array(scaled), address, BYTE_TYPE, is_left, ABSENT_MATRIX)
+    total = np.full((PANEL_WIDTH, PANEL_WIDTH), np.nan, np.float32)
+
+    _accumulate_gradient(np.array([[*addresses, token_count]]), view_array(total), False)
+
+    norms = np.linalg.norm(values, axis=0)
+    assert (np.abs(total / magnitude - values.T @ values) <= 0.04 * np.outer(norms, norms)).all()

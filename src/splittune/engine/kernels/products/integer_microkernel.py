@@ -185,14 +185,10 @@ def _load_word(builder: Any, address: Any, offset: int) -> Vector:
 
 def _load_codes(builder: Any, address: Any, offset: int) -> Vector:
     """Like `_load_word`, whose vbroadcastss slows integer additions on Zen 4 (journal/1431)."""
-    if not (HAS_SEPARATE_ADDERS or HAS_INT16_SUMS):
+    if not HAS_SEPARATE_ADDERS:
         return _load_word(builder, address, offset)
     pointer = builder.inttoptr(builder.add(address, address.type(offset)), cgutils.voidptr_t)
-    lane_count = LANE_COUNT if HAS_AVX512_BYTES else LANE_COUNT // 2
-    codes = emit_assembly(
-        builder, "vpbroadcastd $1, $0", "=v,p", ir.VectorType(ir.FloatType(), lane_count), pointer
-    )
-    return emit_shuffle(builder, codes, codes, (lane % lane_count for lane in range(LANE_COUNT)))
+    return emit_assembly(builder, "vpbroadcastd $1, $0", "=v,p", FLOATS, pointer)
 
 
 class BlockShape(NamedTuple):
@@ -207,8 +203,9 @@ class BlockShape(NamedTuple):
 class _Block:
     """Emits the code of one block of the output, whose int32 totals stay in registers."""
 
-    def __init__(self, builder: Any, shape: BlockShape, left: Any, right: Any) -> None:
-        self._builder, self._shape, self._right = builder, shape, right
+    def __init__(self, builder: Any, shape: BlockShape, left: Any, right: Any, results: list[Any]) -> None:
+        """results has the operands that `emit_stores` will access."""
+        self._builder, self._shape, self._right, self._results = builder, shape, right, results
         self._left_words, self._left_scales, self._left_stride = cgutils.unpack_tuple(builder, left)
         self._right_stride = PANEL_STRIDE if shape.is_left_panel else shape.column_count * WORD_BYTES
         self._word_stride = PANEL_STRIDE if shape.is_left_panel else WORD_BYTES
@@ -278,9 +275,21 @@ class _Block:
                 value = builder.add(value, builder.bitcast(row_total, INTEGERS))
             builder.store(builder.bitcast(value, FLOATS), total)
 
-    def emit_prefetches(self, operand: Any) -> None:
-        for cell in self._totals:
-            prefetch_line(self._builder, emit_cell_address(self._builder, operand, *cell))
+    def _emit_row_prefetches(self, right: Any) -> None:
+        """Prefetch one or two rows of the results in each of the depth loop's first iterations.
+
+        All rows at once would take every miss buffer, and stall the loop's own loads (journal/1622).
+        """
+        builder, shape = self._builder, self._shape
+        count = 1 if shape.is_int16 or shape.is_left_panel else 2  # A depth block of bytes has 8 iterations.
+        row_bytes = right.type(sum(shape.run_lengths) * self._right_stride // count)
+        first_row = builder.udiv(builder.sub(right, self._right), row_bytes)
+        with builder.if_then(builder.icmp_unsigned("<", first_row, right.type(shape.row_count))):
+            for offset, operand, index in itertools.product(
+                range(count), self._results, self._vector_indexes
+            ):
+                row = builder.add(first_row, right.type(offset))
+                prefetch_line(builder, emit_cell_address(builder, operand, row, index))
 
     def _emit_depth_loop(self, start: Any, stop: Any, run_lengths: tuple[int, ...], prefetch: Any) -> None:
         """Emit the products of the words from start to stop."""
@@ -302,17 +311,23 @@ class _Block:
             right,
             _,
         ):
+            if run_lengths == shape.run_lengths:
+                self._emit_row_prefetches(right)
             addresses = [builder.load(base) for base in bases]
             if not shape.is_left_panel:
                 addresses = [_emit_opaque_copy(builder, address) for address in addresses]
             rows = [builder.add(address, offset) for address in addresses for offset in row_offsets]
-            for word, length in zip(itertools.accumulate(run_lengths, initial=0), run_lengths, strict=False):
+            for run, length in enumerate(run_lengths):
+                word = sum(run_lengths[:run])
                 if -word % RUN_LENGTH < length:  # Once for every four words.
                     prefetch_line(builder, line := builder.load(prefetch_address))
                     stride = builder.extract_value(prefetch, 1)
                     builder.store(
                         emit_address(builder, line, min(step, RUN_LENGTH), stride), prefetch_address
                     )
+                if not shape.is_left_panel:  # Each run prefetches the next line of some left rows.
+                    for address in rows[run : shape.row_count : len(run_lengths)]:
+                        prefetch_line(builder, emit_address(builder, address, 1, VECTOR_BYTES))
                 self._emit_run(rows[: shape.row_count], right, range(word, word + length))
             for base, address in zip(bases, addresses, strict=True):
                 builder.store(emit_address(builder, address, step, self._word_stride), base)
@@ -403,12 +418,9 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
     def multiply_block(builder: Any, *arguments: Any) -> None:
         word_count, left, right, terms, bias, addend, output, prefetch = arguments
         panel, span_totals, span_length = cgutils.unpack_tuple(builder, right)
-        block = _Block(builder, shape, left, panel)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
-        if not shape.is_left_panel:
-            with builder.if_then(has_addend):
-                block.emit_prefetches(addend)
-        block.emit_prefetches(output)
+        results = [output] if shape.is_left_panel else [output, builder.select(has_addend, addend, output)]
+        block = _Block(builder, shape, left, panel, results)
         block.emit_products(word_count, span_length, span_totals, prefetch)
         constants = block.emit_constants(terms, bias)
         with builder.if_else(has_addend) as branches:

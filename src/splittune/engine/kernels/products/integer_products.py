@@ -25,7 +25,7 @@ from splittune.engine.kernels.codegen.matrices import (
     slice_rows,
 )
 from splittune.engine.kernels.codegen.memory import reserve_stack_bytes
-from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
+from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
     BYTE_SPAN_LENGTH,
     HAS_INT16_SUMS,
@@ -56,13 +56,13 @@ from splittune.engine.kernels.products.layouts import (
 )
 from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 
-_PLAIN_RUNS = (1,) * RUN_LENGTH
-# The blocks of products with weights. A CPU with separate adders has INT7 operands instead of INT8.
+# The blocks of products with weights, whose iterations read one cache line of each left row. A CPU with
+# separate adders has INT7 operands instead of INT8.
 if HAS_SEPARATE_ADDERS:
-    _BYTE_SHAPE = BlockShape(False, 10, WEIGHT_PANEL_WIDTH, (RUN_LENGTH,))
+    _BYTE_SHAPE = BlockShape(False, 10, WEIGHT_PANEL_WIDTH, (RUN_LENGTH,) * (LANE_COUNT // RUN_LENGTH))
     _INT16_SHAPE = BlockShape(True, 10, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
 else:
-    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, _PLAIN_RUNS)
+    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * LANE_COUNT)
     _INT16_SHAPE = _BYTE_SHAPE._replace(is_int16=True)
 _BLOCK_HEIGHT = _BYTE_SHAPE.row_count
 _TALL_GRADIENT_BLOCK_HEIGHT = 5 if HAS_SEPARATE_ADDERS else 6  # Divides PANEL_WIDTH - 4.
@@ -79,7 +79,7 @@ _multiply_byte_block, _multiply_short_byte_block, _multiply_int16_block, _multip
 )
 _multiply_tall_gradient_block, _multiply_gradient_block = (
     build_integer_microkernel(
-        BlockShape(False, height, BLOCK_WIDTH, (2, 1, 1) if HAS_SEPARATE_ADDERS else _PLAIN_RUNS, True)
+        BlockShape(False, height, BLOCK_WIDTH, (2, 1, 1) if HAS_SEPARATE_ADDERS else (1,) * RUN_LENGTH, True)
     )
     for height in (_TALL_GRADIENT_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)
 )
