@@ -118,6 +118,20 @@ def test_outliers_of_a_gated_mlp_add_no_rounding_noise_to_scalars():
     assert np.corrcoef(scalars, expected)[0, 1] > 0.98
 
 
+def test_tokens_with_huge_activations_of_a_gated_mlp_add_no_rounding_noise_to_gradients():
+    weights, gradients = generate_weights(ARCHITECTURES["llama"]), []
+    weights["blocks.1.mlp_input.weight"][:, 3] *= 100  # The activations grow with that input's square.
+    training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
+    for precision in PRECISIONS:
+        with closing(
+            Engine(build_settings("llama", precision=precision, training=training), weights)
+        ) as engine:
+            gradients.append(compute_round(engine, generate_payloads(ARCHITECTURES["llama"], 20))[1])
+
+    for name, expected in gradients[0].items():
+        assert (gradients[1][name] - expected).norm() <= 0.1 * expected.norm(), name
+
+
 @pytest.mark.parametrize("magnitude", [30, 100, -30])
 def test_large_inputs_of_the_start_token_add_no_rounding_noise_to_scalars(magnitude):
     settings, weights = (

@@ -10,6 +10,7 @@ import torch
 
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
+from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import StepPayload
@@ -86,8 +87,11 @@ def test_no_upload_outweighs_an_honest_step(family, precision, rounding_error, t
 
 
 @pytest.mark.parametrize("family", ["llama", "neox"])
-def test_degenerate_uploads_do_not_affect_the_other_steps_of_their_round(family):
-    settings, weights = build_deep_model(family, precision="float32")
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("auto", 0.2)])
+def test_degenerate_uploads_do_not_affect_the_other_steps_of_their_round(family, precision, tolerance):
+    """The steps of a microbatch share the scales of byte operands, so they affect each other's rounding."""
+    training = TrainingSettings(gradient_encoding=TensorEncoding.FLOAT32)
+    settings, weights = build_deep_model(family, precision=precision, training=training)
     honest_step = build_honest_step(settings, weights, seed=1)
     steps = [honest_step, *build_degenerate_steps(honest_step).values(), honest_step]
     zeros = bytes(len(honest_step.plus))
@@ -99,7 +103,7 @@ def test_degenerate_uploads_do_not_affect_the_other_steps_of_their_round(family)
     assert scores == [score for [score], _ in separate_rounds]
     for name, gradient in gradients.items():
         expected = sum(step_gradients[name] for _, step_gradients in separate_rounds)
-        assert (gradient - expected).norm() <= 1e-5 * expected.norm(), name
+        assert (gradient - expected).norm() <= tolerance * expected.norm(), name
 
 
 @pytest.mark.parametrize("family", ARCHITECTURES)

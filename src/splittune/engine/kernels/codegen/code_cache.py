@@ -21,7 +21,13 @@ from numba.core.compiler_lock import global_compiler_lock
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[3]
 # Compiled code embeds the constants that kernels import.
-_IMPORTED_MODULES = ("job/architecture", "model/definition", "model/numpy_operations", "protocol/activations")
+_IMPORTED_MODULES = (
+    "job/adapters",
+    "job/architecture",
+    "model/definition",
+    "model/numpy_operations",
+    "protocol/activations",
+)
 _SOURCES = b"".join(
     path.read_bytes()
     for pattern in ("engine/kernels/**/*", *_IMPORTED_MODULES)

@@ -8,6 +8,7 @@ from splittune.engine.kernels.codegen.compilation import compile_inline, compile
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
+    get_address,
     load_wide,
     load_wide_converted,
     prefetch_wide,
@@ -16,6 +17,7 @@ from splittune.engine.kernels.codegen.matrices import (
     store_converted,
     store_vector,
 )
+from splittune.engine.kernels.codegen.memory import load_scalar
 from splittune.engine.kernels.codegen.vectors import (
     WIDE_LANE_COUNT,
     Vector,
@@ -45,6 +47,18 @@ _TAIL_SERIES = tuple(
 )
 _TAIL_DERIVATIVE_SERIES = tuple((-16 * np.polyder(_TAIL_SERIES)).tolist())
 _MAX_TAIL_ARGUMENT = 9.0  # Keeps products of the tail normal.
+_MIN_ROW_FACTOR = 1e-10  # Keeps a row of zeros finite.
+
+
+@compile_kernel
+def scale_rows(values: Matrix, multipliers: Matrix, divisors: Matrix) -> None:
+    """Multiply or divide each row by its non-negative value in the one column that is present."""
+    factors = multipliers if multipliers.address else divisors
+    for row in range(values.row_count):
+        factor = load_scalar(get_address(factors, row, 0)) + _MIN_ROW_FACTOR
+        factor = factor if multipliers.address else 1 / factor
+        for column in range(0, values.column_count, WIDE_LANE_COUNT):
+            store_vector(values, row, column, load_wide(values, row, column) * factor)
 
 
 @compile_inline

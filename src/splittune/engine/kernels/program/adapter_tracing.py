@@ -22,13 +22,13 @@ class AdapterTrace(Trace):
         frozen, down, up = (weights.forward_matrices[key] for key in (frozen_name, down_name, up_name))
         plus, difference = self._emit_forward_rounding(frozen_name, inputs)
         input_norms = self._emit_input_norms(name, inputs.plus)
-        saved_inputs = self._emit_saved_inputs(inputs.plus)
+        saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
 
         reduced, outputs = create_value(down.width), create_value(frozen.width)
         operands = plus, ABSENT, reduced.plus, difference, reduced.plus, reduced.minus
         self._emit_instruction(Opcode.MULTIPLY, down, ABSENT, *operands)
         reduced_plus, reduced_difference = self._emit_forward_rounding(up_name, reduced)
-        saved_reduced = self._emit_packing(Opcode.PACK_GRADIENTS, reduced.plus, ABSENT)
+        saved_reduced = self._emit_saved_inputs(reduced.plus, input_norms, Opcode.PACK_GRADIENTS)
         operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
         self._emit_instruction(Opcode.MULTIPLY, frozen, weights.get_vector(f"{name}.bias"), *operands)
         outputs.product = self._stages[-1][-1]
@@ -49,8 +49,10 @@ class AdapterTrace(Trace):
                 reduced_gradients = self._emit_transposed_product(up_name, gradients)
             # The up factor is stored transposed, so its gradient's operands change sides.
             bias_gradient = weights.get_vector(f"{name}.bias", is_gradient=True)
-            saved_gradients = self._emit_packing(Opcode.PACK_INPUTS, gradients, bias_gradient)
-            saved_reduced_gradients = self._emit_packing(Opcode.PACK_GRADIENTS, reduced_gradients, ABSENT)
+            saved_gradients = self._emit_packing(Opcode.PACK_INPUTS, gradients, bias_gradient, input_norms)
+            saved_reduced_gradients = self._emit_packing(
+                Opcode.PACK_GRADIENTS, reduced_gradients, ABSENT, input_norms
+            )
             stage_index = len(self._stages) - 1
             self.gradient_operands[up_name] = GradientOperands(saved_reduced, saved_gradients, stage_index)
             self.gradient_operands[down_name] = GradientOperands(

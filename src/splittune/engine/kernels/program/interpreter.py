@@ -39,6 +39,7 @@ class Opcode(IntEnum):
     ROUND = auto()  # source, [subtrahend], [factors], the result in the type of a product
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
     ROW_NORMS = auto()  # source, the norm of each row
+    SCALE_ROWS = auto()  # values, [a multiplier for each row], [a divisor for each row]
     NORM = auto()  # inputs, weight, [bias], outputs
     NORM_BACKWARD = auto()  # inputs, weight, [bias], gradients, weight gradient or each row's term of it
     HEAD_NORM = auto()  # projections, weight, outputs
@@ -147,6 +148,8 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             copy_matrix(first, second)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
+    elif opcode == Opcode.SCALE_ROWS:
+        rowwise.scale_rows(first, second, third)
     elif opcode == Opcode.NORM:
         rowwise.apply_norm(first, second, third, fourth, code.norm_epsilon)
     elif opcode == Opcode.NORM_BACKWARD:

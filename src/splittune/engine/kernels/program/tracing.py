@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splittune.engine.kernels.codegen.elements import has_byte_codes
 from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
 from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
 from splittune.engine.kernels.program.instructions import (
@@ -114,7 +115,7 @@ class Trace:
         )
         plus, difference = self._emit_forward_rounding(weight_name, inputs)
         input_norms = self._emit_input_norms(name, inputs.plus)
-        saved_inputs = self._emit_saved_inputs(inputs.plus)
+        saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
         outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
         operands = plus, ABSENT, outputs.plus, difference, outputs.plus, outputs.minus
         self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands)
@@ -242,7 +243,7 @@ class Trace:
         if self._clips_weight_gradients(name):
             gradients = self._emit_weight_clipping(name, gradients, input_norms)
         bias_gradient = self._weights.get_vector(f"{name}.bias", is_gradient=True)
-        packed = self._emit_packing(Opcode.PACK_GRADIENTS, gradients, bias_gradient)
+        packed = self._emit_packing(Opcode.PACK_GRADIENTS, gradients, bias_gradient, input_norms)
         if not is_product_first:
             self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         return packed
@@ -253,9 +254,21 @@ class Trace:
             return self._emit_instruction(Opcode.ROW_NORMS, inputs, Operand(1))
         return ABSENT
 
-    def _emit_saved_inputs(self, inputs: Operand) -> Operand:
-        packed = Operand(inputs.width, self._weights.types.backward)
-        return self._emit_instruction(Opcode.PACK_INPUTS, inputs, packed)
+    def _emit_saved_inputs(
+        self, inputs: Operand, input_norms: Operand, opcode: Opcode = Opcode.PACK_INPUTS
+    ) -> Operand:
+        """Pack inputs after their rounding for the forward product. See `_balances_rows`."""
+        if self._balances_rows(input_norms):
+            self._emit_instruction(Opcode.SCALE_ROWS, inputs, ABSENT, input_norms)
+        return self._emit_instruction(opcode, inputs, Operand(inputs.width, self._weights.types.backward))
+
+    def _balances_rows(self, input_norms: Operand) -> bool:
+        """Return whether packing divides each token's inputs by their norm, and multiplies its gradients.
+
+        A packed column has one scale, so the rounding error of one token's large gradient would otherwise be
+        multiplied by another token's huge inputs (journal/bugs/1623). Both operands are scaled in place.
+        """
+        return input_norms is not ABSENT and has_byte_codes(self._weights.types.backward)
 
     def _emit_backward_rounding(self, gradients: Operand) -> Operand:
         """Return the left operand of a backward product, which in float32 is gradients itself."""
@@ -298,7 +311,14 @@ class Trace:
             self._reusable_results[key] = self._emit_instruction(opcode, *operands)
         return self._reusable_results[key]
 
-    def _emit_packing(self, opcode: Opcode, gradients: Operand, bias_gradient: Operand) -> Operand:
+    def _emit_packing(
+        self, opcode: Opcode, gradients: Operand, bias_gradient: Operand, input_norms: Operand
+    ) -> Operand:
+        if self._balances_rows(input_norms):
+            if bias_gradient is not ABSENT:
+                self._emit_instruction(Opcode.ADD, gradients, bias_gradient)
+            self._emit_instruction(Opcode.SCALE_ROWS, gradients, input_norms)
+            bias_gradient = ABSENT
         packed, key = Operand(gradients.width, self._weights.types.backward), (opcode, gradients)
         if self._reusable_results.setdefault(key, packed) is packed:
             self._emit_instruction(opcode, gradients, packed, bias_gradient)
