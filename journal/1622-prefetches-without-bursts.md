@@ -1,0 +1,36 @@
+# Prefetches without bursts
+
+**Problem.** The products took 83% of a round. In the engine they ran 9% slower than their bare loop (1431), and earlier attempts had found no gain within a noise of 5%.
+
+**Method.** One process compiles several copies of the product kernels, and times them in random order on a microbatch's real shapes, with weights from main memory. 150 trials of
+3 ms in thread time resolve 0.5%, even on an overloaded Zen 4.
+
+| Int16 product with 2,048 outputs | TOP/s |
+|---|---|
+| The bare loop | 0.298 |
+| As in the engine | 0.272 |
+| With weights that stay in the cache | 0.277 |
+| With all rows of the outputs at one address | 0.309 |
+
+**Cause.** Streaming the weights is nearly free, but the outputs cost 12%, although each block prefetched them 3,500 cycles ahead. It issued its 20 to 40 prefetches at once. They miss the
+L2 cache, so they probably held every miss buffer while the loop's own loads waited. The machine has no performance counters to confirm that.
+
+| Speed against the burst | Int16: wide; deep | Bytes: wide; deep | Weight gradient |
+|---|---|---|---|
+| A second burst near the end of the depth loop | 1.01; 1.00 | 1.02; 1.00 | |
+| Only that burst | 0.91; 0.98 | 0.91; 0.95 | |
+| **One row in each of the first iterations** | 1.10; 1.06 | 1.16; 1.03 | 1.03 |
+| The same for the next block's rows | 1.08; 1.04 | 1.11; 1.03 | |
+| The same, only into the L2 cache | 1.02; 1.03 | 1.07; 1.01 | |
+
+| Further changes, each alone | Gain of the products that it affects |
+|---|---|
+| **Each run prefetches the next line of two left rows** | 1 to 2% |
+| **Iterations of 16 words for bytes too** | 1 to 2% |
+| **A pair and one plain word in a run, which frees two registers for an 11th row** | 0.7%; 1.8% for bytes |
+| **Attention prefetches the next head while it mixes rows,** instead of 120 to 180 lines at once | 7 to 17% of attention |
+| `prefetchw`; the next block's scales; 8 or 12 rows; more pairs; gradient strips of 128 or 512 rows | None, or a loss |
+| Blocks of 5 x 4 registers whose columns are shuffled copies of two loads, for fewer broadcasts | 0.94 to 0.98 in the bare loop |
+| Microbatches of 96, 144, 256 or 384 tokens | Within the engine's noise of 5%. At 256, the weight gradients take 6% less. |
+
+With AVX2, a block has only 12 lines to prefetch, and the changes together are within 1% of the burst.
