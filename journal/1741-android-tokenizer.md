@@ -23,5 +23,8 @@ characters. Adding the ranges to the pattern instead was not tried: a JVM tests 
 **The tables.** The letters and numbers are those that the package's `Split` matches and OpenJDK 11 (Unicode 10) does not. The combining characters are
 those that take part in normalization in Node.js 20 (Unicode 17), and that Perl's `\p{In=9.0}` excludes.
 
+**ICU.** Android's regular expressions are ICU's. ICU 72 compiled the library's 20 literal patterns, and split 5,000 texts as the package does, with the translated
+patterns of GPT-2 and Llama 3. That was checked once.
+
 **Left.** A runtime with Unicode 17 classifies that version's new letters differently from the package. So would a later package with this library.
 Either changes only where such a word is split, and the tokens still decode to the same text.
