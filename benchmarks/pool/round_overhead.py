@@ -27,6 +27,7 @@ _UPDATE = bytes(1 << 17)
 class ConstantTrainer:
     arithmetic = Arithmetic()
     tile_sizes = (1 << 18,) * 57
+    fed_token_counts = range(0)
 
     def __init__(self, process):
         self.weights = []

@@ -29,8 +29,8 @@ from splittune.emulation.fleet.report import format_stage, read_shard_report, su
 _TIMELINE_ROUND_COUNT = 6
 # The consecutive parts of a step's time on its server, each with the event that ends it.
 _LATENCY_PARTS = {
-    "Queue, with the rounds that returned it": "take",
-    "Admission": "admission",
+    "Queue, until the round's first take": "take",
+    "Open round, until the last batch": "close",
     "Passes, until the step count is final": "step_count_final",
     "Rest of the computation": "compute_end",
     "Plan": "plan",

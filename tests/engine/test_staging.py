@@ -16,7 +16,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import ComputeReport, NonFiniteStepsError
 from splittune.engine.kernels.codegen.synchronization import MUTEX_BYTES
 from splittune.engine.kernels.program import tracing
-from splittune.engine.kernels.program.task_graph import GRADIENTS, STAGES
+from splittune.engine.kernels.program.task_queue import GRADIENTS, STAGES
 from splittune.engine.optimizer import TileKind
 from splittune.engine.schedule import compute_decay_fraction
 from splittune.engine.trainer import EngineTrainer

@@ -69,3 +69,20 @@ def test_rounds_with_stale_steps_pass_deep_verification(create_deployment) -> No
 
     deployment.clear_faults()
     deployment.assert_promises_hold()
+
+
+def test_streamed_rounds_pass_deep_verification(create_deployment) -> None:
+    deployment = create_deployment(server_count=2, device_count=30, device_settings={"mean_step_tokens": 200})
+    for faults in deployment.server_faults:
+        faults.set_faults(is_always_busy=True, compute_delay_seconds=0.3)
+    deployment.start_training()
+
+    deployment.wait_until(
+        lambda: (
+            sum(len(faults.list_occurrences("streamed_steps")) for faults in deployment.server_faults) >= 5
+        ),
+        "five computations that received further steps",
+    )
+
+    deployment.clear_faults()
+    deployment.assert_promises_hold()

@@ -33,6 +33,7 @@ from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.coordinator import RoundCoordinator
+from splittune.replication.rounds.proposer import StepProposer
 from splittune.replication.rounds.stragglers import Demotion
 from splittune.server.admission.scheduler import StepScheduler
 from tests.promise_audit.sampling import is_recomputed
@@ -41,7 +42,7 @@ from tests.promise_audit.small_segments import run_splittune
 
 def install_observer(directory: Path, sample_interval: int) -> None:
     build_plan, reduce_tile = RoundCoordinator._build_plan, EngineTrainer.reduce_tile
-    compute_steps, collect_result = RoundAttempt._compute_steps, RoundAttempt.collect_result
+    compute_steps, collect_result = StepProposer.run, RoundAttempt.collect_result
 
     def save_observation(version: int, name: str, content: object) -> None:
         path = directory / str(version) / f"{os.getpid()}.tmp"
@@ -70,21 +71,24 @@ def install_observer(directory: Path, sample_interval: int) -> None:
         save_observation(version, f"{xxhash.xxh3_128_hexdigest(update)}.tile", content)
         return update
 
-    async def observe_computation(attempt, *arguments):
-        is_overlapping = attempt._state.ledger.version < attempt.channel.version - 1
-        earlier_computation, step_count = attempt.computation, await compute_steps(attempt, *arguments)
-        features = {
-            "that overlapped their parent": is_overlapping,
-            "that reused an aborted round's computation": attempt.computation is earlier_computation,
-            "with dropped steps": step_count and attempt.computation.report.dropped_step_count,
-        }
-        attempt.features = [name for name, is_present in features.items() if step_count and is_present]
-        return step_count
+    async def observe_computation(proposer):
+        is_overlapping = proposer._state.ledger.version < proposer._channel.version - 1
+        earlier_computation = proposer.computation
+        await compute_steps(proposer)
+        if computation := proposer.computation:
+            features = {
+                "that overlapped their parent": is_overlapping,
+                "that reused an aborted round's computation": computation is earlier_computation,
+                "with dropped steps": computation.report.dropped_step_count,
+            }
+            proposer.features = [name for name, is_present in features.items() if is_present]
 
     async def observe_result(attempt, branch_tag):
         result, channel = await collect_result(attempt, branch_tag), attempt.channel
         updates = [result.updates[index] for index in range(len(attempt.plan.owners))]
-        features = getattr(attempt, "features", []) if attempt.plan.step_counts.get(channel.rank) else []
+        features = (
+            getattr(attempt.proposer, "features", []) if attempt.plan.step_counts.get(channel.rank) else []
+        )
         content = {
             "checksums": [xxhash.xxh3_128_hexdigest(update) for update in updates if len(update)],
             "features": features,
@@ -95,7 +99,7 @@ def install_observer(directory: Path, sample_interval: int) -> None:
         return result
 
     RoundCoordinator._build_plan, EngineTrainer.reduce_tile = observe_plan, observe_reduction
-    RoundAttempt._compute_steps, RoundAttempt.collect_result = observe_computation, observe_result
+    StepProposer.run, RoundAttempt.collect_result = observe_computation, observe_result
 
 
 def install_backlog(trigger_path: Path) -> None:

@@ -64,8 +64,17 @@ class StepQueue:
         self.last_takes.append(steps)
         return steps
 
-    def has_backlog(self, round_count):
-        return len(self.steps) > 3 * round_count
+    def take_more_steps(self, max_token_count):
+        steps = []
+        while self.steps and (max_token_count := max_token_count - self.steps[0].payload.token_count) >= 0:
+            steps.append(self.steps.pop(0))
+        if not self.steps:
+            self.has_steps.clear()
+        self.last_takes[-1] = self.last_takes[-1] + steps
+        return steps
+
+    def has_backlog(self, round_count, taken_token_count=0):
+        return len(self.steps) + taken_token_count / 4 > 3 * round_count
 
     def refuse_steps(self, cause):
         steps, self.steps = self.steps, []

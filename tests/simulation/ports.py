@@ -52,6 +52,7 @@ class SimulatedTrainer:
 
     arithmetic = Arithmetic()
     tile_sizes = (1,) * TILE_COUNT
+    fed_token_counts = range(3, 100)
 
     def __init__(self, process):
         self.process = process
@@ -98,19 +99,26 @@ class SimulatedTrainer:
                 self.process.simulation.fault_counts["overlapped computations"] += 1
                 self.process.reach_point("overlapped compute")
             stale_weights = self._packed_weights.get(version - 1)
-            stale_count = report.max_stale_step_count if stale_weights else 0
             self._packed_weights = {}
             weights = [await self._read_tile(version, index) for index in reversed(range(TILE_COUNT))][::-1]
             self._packed_weights = {version: weights}
+            feed, first_payloads, step_count, signal = report.feed, payloads, 1, ChangeSignal()
+            feed.notify = signal.notify
+            while True:
+                payloads = [*first_payloads, *feed.steps.payloads]
+                feed.computed_token_count = sum(payload.token_count for payload in payloads[:step_count])
+                if step_count < len(payloads) and not report.truncation_flag[0]:
+                    if self.process.step_seconds:
+                        await asyncio.sleep(self.process.step_seconds)
+                    step_count += 1
+                elif feed.steps.is_closed:
+                    break
+                else:
+                    await signal.wait(None)
+            stale_count = report.max_stale_step_count + feed.steps.stale_step_count if stale_weights else 0
             self.process.simulation.fault_counts["stale steps"] += stale_count
-            step_count = 1
-            while self.process.step_seconds and step_count < len(payloads) and not report.truncation_flag[0]:
-                await asyncio.sleep(self.process.step_seconds)
-                step_count += 1
-            if report.truncation_flag[0] and step_count < len(payloads):
-                self.process.simulation.fault_counts["truncated computations"] += 1
-            else:
-                step_count = len(payloads)
+            self.process.simulation.fault_counts["streamed steps"] += len(feed.steps.payloads)
+            self.process.simulation.fault_counts["truncated computations"] += step_count < len(payloads)
             report.set_dropped_step_count(len(payloads) - step_count)
             payloads = payloads[:step_count]
             for tile_index in range(TILE_COUNT):

@@ -28,6 +28,7 @@ def test_promises_hold_under_random_faults(first_seed):
         "plans without a member",
         "plans of a later rank",
         "stale steps",
+        "streamed steps",
         "updates before the parent's commit",
     ],
 )

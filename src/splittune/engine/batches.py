@@ -9,11 +9,13 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.interface import TOKENS_PER_STALE_TOKEN
 from splittune.engine.kernels.codegen.matrices import round_up
 from splittune.engine.kernels.layers.clipping import SEGMENT_LENGTH
 from splittune.engine.kernels.layers.losses import RESULT_COUNT
 from splittune.engine.kernels.layers.uploads import IS_FLOAT16
-from splittune.engine.kernels.program.task_graph import Int64Array, Tokens
+from splittune.engine.kernels.program.task_graph import Tokens
+from splittune.engine.kernels.program.task_queue import Int64Array
 from splittune.job.architecture import Architecture
 from splittune.protocol.activations import SUPPORTED_ENCODINGS, get_row_sizes
 from splittune.protocol.messages import Encoding, StepPayload
@@ -27,7 +29,7 @@ _SHORT_TOKEN_COUNT = 128
 _MAX_SHORT_MICROBATCH_COUNT = 16
 # A longer round with one chunk is split at fixed offsets, so its leading microbatches form a shorter round.
 _MAX_EVEN_TOKEN_COUNT = _PARALLEL_MICROBATCH_COUNT * _SHORT_TOKEN_COUNT
-_TOKENS_PER_STALE_TOKEN = 3  # At least, also after a truncation.
+MIN_FED_TOKEN_COUNT = _MAX_EVEN_TOKEN_COUNT + 1
 
 
 def concatenate_steps(payloads: Sequence[StepPayload], architecture: Architecture, clip_count: int) -> Tokens:
@@ -153,12 +155,20 @@ def partition_notes(
     return Partition(token_starts[note_starts], note_starts, np.unique(chunk_starts))
 
 
-def count_stale_microbatches(token_starts: Int64Array, step_stops: Int64Array, max_step_count: int) -> int:
-    """Count leading microbatches that hold up to max_step_count whole steps and a third of the tokens."""
-    is_valid = np.isin(token_starts, step_stops[:max_step_count])
-    return int(
-        np.flatnonzero(is_valid & (_TOKENS_PER_STALE_TOKEN * token_starts <= token_starts[-1])).max(initial=0)
-    )
+def get_max_microbatch_count(token_count: int) -> int:
+    """Return a bound for a round of one chunk that has at least MIN_FED_TOKEN_COUNT tokens."""
+    return _MAX_SHORT_MICROBATCH_COUNT + token_count // _MAX_MEAN_TOKEN_COUNT + 1
+
+
+def count_stable_microbatches(token_starts: Int64Array) -> int:
+    """Count the leading microbatches of a round of one chunk that stay the same if steps are appended."""
+    return len(token_starts) - 2 if token_starts[-1] >= MIN_FED_TOKEN_COUNT else 0
+
+
+def count_stale_microbatches(token_starts: Int64Array, step_stops: Int64Array, token_count: float) -> int:
+    """Count leading microbatches that end with one of step_stops, and hold at most a third of token_count."""
+    is_valid = np.isin(token_starts, step_stops) & (TOKENS_PER_STALE_TOKEN * token_starts <= token_count)
+    return int(np.flatnonzero(is_valid).max(initial=0))
 
 
 def list_valid_counts(token_starts: Int64Array, step_stops: Int64Array, stale_count: int) -> Int64Array:
@@ -168,5 +178,5 @@ def list_valid_counts(token_starts: Int64Array, step_stops: Int64Array, stale_co
     is that of all microbatches.
     """
     is_valid = (token_starts > _MAX_EVEN_TOKEN_COUNT) & np.isin(token_starts, step_stops)
-    is_valid &= token_starts >= _TOKENS_PER_STALE_TOKEN * token_starts[stale_count]
+    is_valid &= token_starts >= TOKENS_PER_STALE_TOKEN * token_starts[stale_count]
     return np.append(np.flatnonzero(is_valid[:-1]), len(token_starts) - 1)

@@ -78,6 +78,11 @@ class Engine:
         """See `RoundScheduler.max_chunk_token_count`."""
         return self._scheduler.max_chunk_token_count
 
+    @property
+    def fed_token_counts(self) -> range:
+        """See `Trainer.fed_token_counts`."""
+        return self._scheduler.fed_token_counts
+
     def copy_weights(self, *, is_averaged: bool = False) -> WeightArrays:
         """Return a copy of the committed weights or of their running average, by canonical name."""
         with contextlib.closing(self.store.hold_version()) as held:
@@ -112,6 +117,7 @@ class Engine:
         try:
             return self._score_steps(payloads, emit_gradient, control)
         except FloatingPointError as error:
+            payloads = [*payloads, *control.feed.steps.payloads]
             control = RoundControl(control.version, control.cancellation)
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), control)
             raise NonFiniteStepsError(step_indexes) from error
@@ -182,6 +188,7 @@ class Engine:
     ) -> list[StepScore]:
         """Raises FloatingPointError."""
         tokens = self._scheduler.run_round(payloads, emit_gradient, control)
+        payloads = [*payloads, *control.feed.steps.payloads]
         token_counts = np.array([payload.token_count for payload in payloads])
         token_counts = token_counts[token_counts.cumsum() <= len(tokens.results)]
         payloads, starts = payloads[: len(token_counts)], token_counts.cumsum() - token_counts

@@ -16,6 +16,7 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
 
 MAX_STAGED_VERSION_COUNT = 4
+TOKENS_PER_STALE_TOKEN = 3  # At least, in each call of `Trainer.compute_steps`.
 
 
 class RoundProgress(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,11 +48,48 @@ class NonFiniteStepsError(SplittuneError):
         self.step_indexes = step_indexes
 
 
+class FedSteps(NamedTuple):
+    payloads: tuple[StepPayload, ...] = ()
+    stale_step_count: int = 0  # Of the leading ones; it adds to `ComputeReport.max_stale_step_count`.
+    is_stale_count_final: bool = True
+    is_closed: bool = True
+
+
+class StepFeed:
+    """The steps that a caller appends to those of a running call, whose thread reads `steps`."""
+
+    def __init__(self, *, is_closed: bool = True, is_stale_count_final: bool = True) -> None:
+        self.steps = FedSteps(is_stale_count_final=is_stale_count_final or is_closed, is_closed=is_closed)
+        self.notify: Callable[[], object] = lambda: None  # The call sets it.
+        self.computed_token_count = (
+            0  # The call sets it: its tokens, without those that await a forward pass.
+        )
+
+    def add_steps(self, payloads: Sequence[StepPayload], stale_step_count: int | None = None) -> None:
+        """The stale count becomes final unless stale_step_count is that of all payloads."""
+        steps = self.steps
+        self.steps = steps._replace(
+            payloads=(*steps.payloads, *payloads),
+            stale_step_count=steps.stale_step_count
+            + (stale_step_count or 0) * (not steps.is_stale_count_final),
+            is_stale_count_final=steps.is_stale_count_final or stale_step_count != len(payloads),
+        )
+        if payloads or self.steps.is_stale_count_final != steps.is_stale_count_final:
+            self.notify()
+
+    def close(self) -> None:
+        self.steps = self.steps._replace(is_stale_count_final=True, is_closed=True)
+        self.notify()
+
+
 @dataclass
 class ComputeReport:
     """What one call of `Trainer.compute_steps` reports besides its results. Times are means per thread."""
 
-    # The caller may set its one element. The call then drops as many of its last steps as it cheaply can.
+    # An open one holds the call's gradients back. Its steps must stay within `Trainer.fed_token_counts`.
+    feed: StepFeed = field(default_factory=StepFeed)
+    # The caller may set its one element. Once the feed is closed, the call then drops as many of its last
+    # steps as it cheaply can.
     truncation_flag: npt.NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
     # Set once no further step can be dropped, and before the first gradient.
     is_step_count_final: asyncio.Event = field(default_factory=asyncio.Event)
@@ -93,6 +131,10 @@ class Trainer(Protocol):
     def tile_sizes(self) -> Sequence[int]:
         """The number of weights in each tile. Tile indexes are a stored format."""
 
+    @property
+    def fed_token_counts(self) -> range:
+        """With fewer tokens, a call starts only once its feed is closed. With more, it must be closed."""
+
     def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
         """Define a tile of version as that of version - 1 plus update, without blocking.
 
@@ -115,7 +157,8 @@ class Trainer(Protocol):
         Calls emit_gradient(tile_index, gradient) on the event loop once per tile, in about the order in
         which a forward pass reads the tiles, and never with non-finite values. Raises NonFiniteStepsError.
 
-        If report drops steps, the scores and gradients have the bits of a call without those steps.
+        The scores and gradients have the bits of a call that had the same steps from its start, including
+        those of the report's feed and without the dropped ones.
         """
 
     async def reduce_tile(

@@ -45,8 +45,8 @@ class RoundResources:
         self._lease_numbers = itertools.count(1)
         self._free_memories = [PrivateMemory(), PrivateMemory()]
         # Only touched pages take memory. Growing would fault them again, and free the old ones with the GIL.
-        size_bytes = min(max_activation_bytes * 9 // 8, psutil.virtual_memory().total // 2)
-        self._shared_memory = np.empty(size_bytes, np.uint8)
+        self.shared_bytes = min(max_activation_bytes * 9 // 8, psutil.virtual_memory().total // 2)
+        self._shared_memory = np.empty(self.shared_bytes, np.uint8)
 
     @contextlib.contextmanager
     def acquire_lease(self, version: int, cancellation: threading.Event) -> Iterator["RoundLease"]:

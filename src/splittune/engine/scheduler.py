@@ -6,37 +6,33 @@ round then queues for the threads, each of which enters it on finding no unstart
 
 import contextlib
 import itertools
-import os
-import select
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
-from splittune.engine.batches import (
-    Partition,
-    concatenate_steps,
-    count_stale_microbatches,
-    list_valid_counts,
-    partition_notes,
-)
+from splittune.engine.batches import MIN_FED_TOKEN_COUNT, concatenate_steps, get_max_microbatch_count
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_buffers import GradientBuffers
+from splittune.engine.interface import StepFeed
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
-from splittune.engine.kernels.program import task_graph
+from splittune.engine.kernels.program import task_graph, task_queue
 from splittune.engine.kernels.program.adapter_tracing import build_trace
 from splittune.engine.kernels.program.packed_weights import PackedWeights
-from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Int64Array, Outputs, Tokens
-from splittune.engine.kernels.program.truncation import Truncation, create_truncation, get_kept_count
+from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Outputs, Progress, Tokens
+from splittune.engine.kernels.program.task_queue import Int64Array, Publication, TaskQueue
 from splittune.engine.optimizer import TileKind
-from splittune.engine.round_resources import CANCELLATION_POLL_SECONDS, RoundLease, RoundResources
+from splittune.engine.round_resources import RoundLease, RoundResources
+from splittune.engine.round_steps import RestartError, RoundSteps
+from splittune.engine.tile_pipe import TilePipe
 from splittune.engine.tiles import VECTORS_NAME, Tile
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import lower_thread_priority
@@ -44,7 +40,8 @@ from splittune.protocol.messages import StepPayload
 
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
-_THREAD_EXIT = -4  # Sent through the pipe instead of a tile index.
+_MAX_FED_TOKEN_COUNT = 1 << 17  # A round with an open feed reserves addresses for this many.
+_FED_MEMORY_FRACTION = 0.8  # Of the shared memory. The rest covers the padding of the microbatches.
 
 
 @dataclass
@@ -53,16 +50,13 @@ class RoundControl:
 
     version: int | None = None  # None selects the committed version.
     cancellation: threading.Event = field(default_factory=threading.Event)
+    feed: StepFeed = field(default_factory=StepFeed)
     truncation_flag: Int64Array = field(default_factory=lambda: np.zeros(1, np.int64))
     report_dropped_steps: Callable[[int], object] = lambda step_count: None  # Called before any gradient.
     max_stale_step_count: int = 0  # See `ComputeReport`.
     stale_step_count: int = 0  # The result.
-    # By activity (see `task_graph.REPACKING`), summed over the threads.
-    nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_graph.ACTIVITY_COUNT, np.int64))
-
-
-class _PreemptedError(Exception):
-    """A round that has emitted nothing must yield the packed weights to one of an earlier version."""
+    # By activity (see `task_queue.REPACKING`), summed over the threads.
+    nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_queue.ACTIVITY_COUNT, np.int64))
 
 
 class RoundScheduler:
@@ -78,7 +72,7 @@ class RoundScheduler:
         rows = [(index, *self._describe_tile(tiles[index])) for index in indexes]
         self._tile_table = np.array(rows, task_graph.TILE_DTYPE)
         self._threads = ThreadPoolExecutor(settings.thread_count, "compute", lower_thread_priority)
-        self._scratch = ThreadArena()
+        self._scratch, self._scratch_bytes = ThreadArena(), 0
         self._gradient_buffers = GradientBuffers([tile.shape for tile in tiles], settings.gradient_encoding)
         self._resources = RoundResources(settings.max_activation_bytes, store.events)
 
@@ -91,6 +85,14 @@ class RoundScheduler:
     def max_chunk_token_count(self) -> int:
         """A longer round cannot be truncated, and needs a float32 accumulator for each weight."""
         return max(1, self._settings.max_activation_bytes // self._trace.saved_bytes_per_row)
+
+    @property
+    def fed_token_counts(self) -> range:
+        """See `Trainer.fed_token_counts`."""
+        row_count = (
+            int(_FED_MEMORY_FRACTION * self._resources.shared_bytes) // self._trace.saved_bytes_per_row
+        )
+        return range(MIN_FED_TOKEN_COUNT, min(_MAX_FED_TOKEN_COUNT, row_count, self.max_chunk_token_count))
 
     def close(self) -> None:
         self._threads.shutdown()
@@ -105,27 +107,29 @@ class RoundScheduler:
 
         The results omit dropped steps. Raises FloatingPointError or CancelledError.
         """
-        tokens = concatenate_steps(payloads, self._settings.architecture, len(self.max_gradient_sizes))
         buffers, views = self._gradient_buffers.acquire_buffers()  # They outlive the threads.
         gradients = dict(enumerate(buffers))
         version = self._store.version if control.version is None else control.version
-        inputs = Inputs(self._store.table, version, self._store.events.address)
-        partition = partition_notes(tokens.note_lengths, tokens.segment_lengths, self.max_chunk_token_count)
-        step_stops = tokens.step_stops
+        concatenate = partial(
+            concatenate_steps,
+            architecture=self._settings.architecture,
+            clip_count=len(self.max_gradient_sizes),
+        )
 
-        def count_kept_tokens() -> int:
-            last_chunk_start = partition.microbatch_starts[-2]
-            return int(partition.token_starts[last_chunk_start + get_kept_count(truncations[-1])])
+        def count_kept_tokens(queue: TaskQueue) -> int:
+            last_chunk_start = steps.partition.microbatch_starts[-2]
+            return int(steps.partition.token_starts[last_chunk_start + task_queue.get_kept_count(queue)])
 
-        def handle_values(values: list[int], squared_norms: npt.NDArray[np.float64]) -> None:
+        def handle_values(values: list[int], queue: TaskQueue, outputs: Outputs) -> None:
             for value in values:
-                if value == task_graph.WEIGHTS_RELEASED:
+                if value == task_queue.WEIGHTS_RELEASED:
                     self._resources.release_weights(lease)
-                elif value == task_graph.KEPT_COUNT_FINAL:
-                    control.report_dropped_steps(int(np.count_nonzero(step_stops > count_kept_tokens())))
-                elif value == task_graph.VERSION_LOST:
+                elif value == task_queue.KEPT_COUNT_FINAL:
+                    is_dropped = steps.tokens.step_stops > count_kept_tokens(queue)
+                    control.report_dropped_steps(int(np.count_nonzero(is_dropped)))
+                elif value == task_queue.VERSION_LOST:
                     raise AssertionError(f"{version=} precedes the committed version={self._store.version}")
-                elif not (squared_norm := squared_norms[value]) <= _MAX_SQUARED_NORM:
+                elif not (squared_norm := outputs.squared_norms[value]) <= _MAX_SQUARED_NORM:
                     raise FloatingPointError(f"the gradient of tile_index={value} has {squared_norm=}")
                 else:
                     emit_gradient(value, gradients.pop(value))
@@ -133,31 +137,25 @@ class RoundScheduler:
                 raise CancelledError
             # This version's updates may depend on the result of that round.
             if len(gradients) == len(buffers) and self._resources.has_earlier_waiter(version):
-                raise _PreemptedError
+                raise RestartError
 
         while gradients:
+            steps = RoundSteps(
+                payloads, control.feed, concatenate, self.fed_token_counts.stop, self.max_chunk_token_count
+            )
             with (
-                contextlib.suppress(_PreemptedError),
+                contextlib.suppress(RestartError),
                 self._resources.acquire_lease(version, control.cancellation) as lease,
             ):
-                stale_count = 0
-                has_previous_version = (
-                    version > 0 and (self._store.table.packed_versions == version - 1).all()
-                )
-                if has_previous_version and len(partition.microbatch_starts) == 2:
-                    stale_count = count_stale_microbatches(
-                        partition.token_starts, step_stops, control.max_stale_step_count
-                    )
-                control.stale_step_count = int(
-                    np.count_nonzero(step_stops <= partition.token_starts[stale_count])
-                )
-                truncations = self._create_truncations(
-                    partition, step_stops, stale_count, control.truncation_flag
-                )
-                for chunk in self._allocate_chunks(partition, truncations, stale_count, lease):
-                    self._run_chunk(inputs, tokens, chunk, views, handle_values, control)
+                if version > 0 and (self._store.table.packed_versions == version - 1).all():
+                    steps.allow_stale_steps(control.max_stale_step_count)
+                for start, stop in itertools.pairwise(steps.partition.microbatch_starts.tolist()):
+                    outputs = Outputs(views, np.empty(len(self._tiles)), -1)
+                    chunk = self._allocate_chunk(steps, range(start, stop), lease)
+                    queue = self._run_chunk(version, steps, chunk, outputs, lease, handle_values, control)
+        tokens, control.stale_step_count = steps.tokens, steps.count_stale_steps()
         self._restore_projections(tokens)
-        return tokens._replace(results=tokens.results[: tokens.label_starts[count_kept_tokens()]])
+        return tokens._replace(results=tokens.results[: tokens.label_starts[count_kept_tokens(queue)]])
 
     def _restore_projections(self, tokens: Tokens) -> None:
         """Undo the effect of clipping on the projections, which give the linearized scalars."""
@@ -178,128 +176,133 @@ class RoundScheduler:
         first_stage = self._trace.first_stage_indexes[tile.matrix_name]
         return first_stage, operands.stage_index, False, tile.rows.start, tile.columns.start, *fields
 
-    def _allocate_chunks(
-        self, partition: Partition, truncations: Sequence[Truncation], stale_count: int, lease: RoundLease
-    ) -> Iterator[Chunk]:
-        """Yield the round's chunks. Each reuses the memory of the one before."""
-        token_starts, note_starts, microbatch_starts = partition
-        row_capacities = [get_row_capacity(count) for count in np.diff(token_starts).tolist()]
-        sizes_bytes = [capacity * self._trace.saved_bytes_per_row for capacity in row_capacities]
-        chunks = list(itertools.starmap(range, itertools.pairwise(microbatch_starts.tolist())))
-        offsets = np.cumsum([0, *sizes_bytes])
-        saved_bytes = max(int(offsets[chunk.stop] - offsets[chunk.start]) for chunk in chunks)
+    def _allocate_chunk(self, steps: RoundSteps, indexes: range, lease: RoundLease) -> Chunk:
+        """Return a chunk without microbatches. Each chunk of a round reuses the memory of the one before."""
+        all_count = len(steps.partition.token_starts) - 1
+        is_last, has_chunks = indexes.stop == all_count, len(indexes) < all_count
+        if steps.max_fed_token_count:
+            all_count = get_max_microbatch_count(steps.max_fed_token_count)
+        count, vector_size = len(indexes) if has_chunks else all_count, self._trace.vector_size
+        row_bytes = vector_size * FLOAT32_BYTES
+        vector_address = lease.private_memory.vector_gradients.reserve_bytes(all_count * row_bytes)
+        accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
+        return Chunk(
+            token_starts=np.zeros(count + 1, np.int64),
+            note_starts=np.zeros(count + 1, np.int64),
+            saved_addresses=np.zeros(count + 1, np.int64),
+            vector_gradients=Matrix(vector_address, row_bytes, all_count, vector_size, ElementType.FLOAT32),
+            first_index=indexes.start,
+            accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes) if has_chunks else 0,
+            is_last=is_last,
+        )
+
+    def _publish_microbatches(
+        self, steps: RoundSteps, chunk: Chunk, queue: TaskQueue, lease: RoundLease
+    ) -> None:
+        """Give the threads the microbatches of chunk that no later step can change."""
+        count = min(steps.ready_count - chunk.first_index, len(queue.next_stages))
+        boundaries = slice(chunk.first_index, chunk.first_index + count + 1)
+        chunk.token_starts[: count + 1] = steps.partition.token_starts[boundaries]
+        chunk.note_starts[: count + 1] = steps.partition.note_starts[boundaries]
+        token_counts, row_bytes = np.diff(chunk.token_starts[: count + 1]), self._trace.saved_bytes_per_row
+        offsets = np.cumsum([0, *map(get_row_capacity, token_counts.tolist())]) * row_bytes
         # With several chunks, every task waits for the shared memory, because it holds the accumulators.
         private_bytes = self._resources.private_bytes
-        private_count = int(np.searchsorted(offsets, private_bytes, "right")) - 1 if len(chunks) == 1 else 0
+        private_count = 0 if chunk.accumulators else int(np.searchsorted(offsets, private_bytes, "right")) - 1
         private_address = lease.private_memory.saved_activations.reserve_bytes(private_bytes)
-        shared_address = self._resources.reserve_shared_bytes(lease, saved_bytes) - offsets[private_count]
-        addresses = offsets + np.where(
-            np.arange(len(offsets)) < private_count, private_address, shared_address
+        row_count = steps.max_fed_token_count + len(queue.next_stages) * get_row_capacity(1)
+        shared_bytes = row_count * row_bytes if steps.max_fed_token_count else int(offsets[-1])
+        shared_address = self._resources.reserve_shared_bytes(lease, shared_bytes) - offsets[private_count]
+        is_private = np.arange(len(offsets)) < private_count
+        chunk.saved_addresses[: count + 1] = offsets + np.where(is_private, private_address, shared_address)
+        if steps.is_closed:  # A round with several chunks drops no microbatch.
+            queue.is_valid_count[count if chunk.accumulators else steps.list_valid_counts()] = True
+        scratch_bytes = task_graph.get_scratch_size(
+            self._trace.code,
+            int(token_counts.max(initial=1)),
+            int(steps.tokens.note_lengths.max()) + 1,  # With a shared start token.
         )
-        vector_size = self._trace.vector_size
-        vector_address = lease.private_memory.vector_gradients.reserve_bytes(
-            len(sizes_bytes) * vector_size * FLOAT32_BYTES
+        self._scratch_bytes = max(self._scratch_bytes, scratch_bytes)  # A thread needs the GIL to enlarge it.
+        publication = Publication(
+            count,
+            steps.stale_count,
+            private_count,
+            self._scratch_bytes,
+            steps.is_stale_count_final,
+            steps.is_closed,
         )
-        accumulator_bytes = len(self._tiles) * task_graph.ACCUMULATOR_BYTES
-        for chunk, truncation in zip(chunks, truncations, strict=True):
-            boundaries = slice(chunk.start, chunk.stop + 1)
-            yield Chunk(
-                token_starts=token_starts[boundaries],
-                note_starts=note_starts[boundaries],
-                saved_addresses=addresses[boundaries] - offsets[chunk.start],
-                private_count=private_count,
-                stale_count=stale_count,
-                lease_number=lease.number,
-                oldest_lease_number=self._resources.oldest_lease_number,
-                vector_gradients=Matrix(
-                    vector_address, vector_size * FLOAT32_BYTES, chunk.stop, vector_size, ElementType.FLOAT32
-                ),
-                accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes)
-                if len(chunks) > 1
-                else 0,
-                truncation=truncation,
-                is_first=chunk is chunks[0],
-                is_last=chunk is chunks[-1],
-            )
+        task_queue.publish_microbatches(queue, np.array(publication, np.int64))
 
     def _run_chunk(
         self,
-        inputs: Inputs,
-        tokens: Tokens,
+        version: int,
+        steps: RoundSteps,
         chunk: Chunk,
-        gradient_views: Int64Array,
-        handle_values: Callable[[list[int], npt.NDArray[np.float64]], None],
+        outputs: Outputs,
+        lease: RoundLease,
+        handle_values: Callable[[list[int], TaskQueue, Outputs], None],
         control: RoundControl,
-    ) -> None:
+    ) -> TaskQueue:
         """Return or raise only after all threads have stopped, because they write to the round's memory."""
-        code, token_counts = self._trace.code, np.diff(chunk.token_starts)
-        progress = task_graph.create_progress(
-            self._tile_table, len(code.stage_starts) - 1, len(token_counts), self._settings.thread_count
-        )
-        scratch_bytes = task_graph.get_scratch_size(
-            code,
-            int(token_counts.max()),
-            int(tokens.note_lengths.max()) + 1,  # With a shared start token.
-        )
+        code, tiles, inputs = self._trace.code, self._tile_table, Inputs(self._store.table, version)
+        progress = Progress(np.zeros(task_queue.ACTIVITY_COUNT, np.int64), np.zeros(1, np.int64))
 
         def run_thread() -> None:
             try:
-                scratch = self._scratch.reserve_bytes(scratch_bytes)
-                operands = np.empty((len(token_counts), 3), np.int64)
-                task_graph.run_tasks(
-                    code, self._tile_table, inputs, tokens, chunk, outputs, progress, scratch, operands
+                operands, task = (
+                    np.empty((len(queue.next_stages), 3), np.int64),
+                    np.array([task_queue.WAITING, 0]),
                 )
+                is_finished = False
+                while not is_finished:
+                    size_bytes = task_queue.get_published_scratch_bytes(queue)
+                    scratch = self._scratch.reserve_bytes(size_bytes)
+                    is_finished = task_graph.run_tasks(
+                        code,
+                        tiles,
+                        inputs,
+                        steps.storage,
+                        chunk,
+                        outputs,
+                        queue,
+                        progress,
+                        scratch,
+                        size_bytes,
+                        operands,
+                        task,
+                    )
             finally:
                 pipe.report_exit()
 
-        pipe, calls = _TilePipe(), []
-        outputs = Outputs(gradient_views, np.empty(len(self._tiles)), pipe.write_descriptor)
+        pipe, calls = TilePipe(), []
         try:
+            outputs = outputs._replace(pipe=pipe.write_descriptor)
+            queue = task_queue.create_queue(
+                tiles,
+                len(code.stage_starts) - 1,
+                len(chunk.token_starts) - 1,
+                thread_count=self._settings.thread_count,
+                events=self._store.events.address,
+                pipe=pipe.write_descriptor if chunk.is_last else -1,
+                lease_number=lease.number,
+                oldest_lease_number=self._resources.oldest_lease_number,
+                truncation_flag=control.truncation_flag,
+            )
+            control.feed.notify = pipe.wake_reader
+            steps.read_feed()
+            self._publish_microbatches(steps, chunk, queue, lease)
             for _ in range(self._settings.thread_count):
                 calls.append(self._threads.submit(run_thread))
                 pipe.writer_count += 1
             while pipe.writer_count:
-                handle_values(pipe.read_values(), outputs.squared_norms)
+                steps.report_progress(task_queue.get_backward_count(queue))
+                handle_values(pipe.read_values(), queue, outputs)
+                if steps.read_feed():
+                    self._publish_microbatches(steps, chunk, queue, lease)
         finally:
             self._store.events.publish_value(progress.stop_flag.ctypes.data, 1)
             pipe.close()
             control.nanoseconds += progress.nanoseconds
         for call in calls:
             call.result()
-
-    def _create_truncations(
-        self, partition: Partition, step_stops: Int64Array, stale_count: int, flag: Int64Array
-    ) -> list[Truncation]:
-        """Return one for each chunk. A round with several chunks drops no microbatch."""
-        valid_counts = list(np.diff(partition.microbatch_starts)[:, None])
-        if len(valid_counts) == 1:
-            valid_counts = [list_valid_counts(partition.token_starts, step_stops, stale_count)]
-        return [create_truncation(flag, counts, self._settings.thread_count) for counts in valid_counts]
-
-
-class _TilePipe:
-    """Carries the indexes of finished tiles from the compute threads, which do not hold the GIL."""
-
-    def __init__(self) -> None:
-        self._read_descriptor, self.write_descriptor = os.pipe()
-        self.writer_count = 0  # Threads whose exit has not been read yet.
-        self._poller = select.poll()
-        self._poller.register(self._read_descriptor, select.POLLIN)
-
-    def report_exit(self) -> None:
-        os.write(self.write_descriptor, np.int32(_THREAD_EXIT).tobytes())
-
-    def read_values(self) -> list[int]:
-        """Return the values that arrive within a short timeout."""
-        if not self._poller.poll(1000 * CANCELLATION_POLL_SECONDS):
-            return []
-        values = memoryview(os.read(self._read_descriptor, 4096)).cast("i").tolist()
-        self.writer_count -= values.count(_THREAD_EXIT)
-        return [value for value in values if value != _THREAD_EXIT]
-
-    def close(self) -> None:
-        """Wait until every writer has exited, then close the pipe."""
-        while self.writer_count:
-            self.read_values()
-        os.close(self._read_descriptor)
-        os.close(self.write_descriptor)
+        return queue

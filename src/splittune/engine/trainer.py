@@ -16,7 +16,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.held_version import HeldVersion
 from splittune.engine.interface import ComputeReport, RoundProgress, StepScore, TileDelta
-from splittune.engine.kernels.program.task_graph import WAITING
+from splittune.engine.kernels.program.task_queue import WAITING
 from splittune.engine.scheduler import RoundControl
 from splittune.job.settings import JobDirectory
 from splittune.model.weight_arrays import open_base_arrays
@@ -25,7 +25,7 @@ from splittune.protocol.messages import StepPayload
 Result = TypeVar("Result")
 
 _MAX_CONCURRENT_CALL_COUNT = 4
-_ACTIVITY_NAMES = "repacking", "stages", "gradients", "waiting"  # Of `task_graph.Progress.nanoseconds`.
+_ACTIVITY_NAMES = "repacking", "stages", "gradients", "waiting"  # Of `RoundControl.nanoseconds`.
 
 
 class _Access(Flag):
@@ -53,6 +53,7 @@ class EngineTrainer:
         self.engine = engine
         self.arithmetic = detect_arithmetic()
         self.tile_sizes = [tile.size for tile in engine.tiles]
+        self.fed_token_counts = engine.fed_token_counts
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="trainer")
         # Rounds wait for updates, so they must not occupy the threads that commits and reads need.
         self._round_executor = ThreadPoolExecutor(_MAX_CONCURRENT_CALL_COUNT, thread_name_prefix="round")
@@ -90,6 +91,7 @@ class EngineTrainer:
         loop, report = asyncio.get_running_loop(), report or ComputeReport()
         control = RoundControl(
             version,
+            feed=report.feed,
             truncation_flag=report.truncation_flag,
             max_stale_step_count=report.max_stale_step_count,
             report_dropped_steps=lambda count: loop.call_soon_threadsafe(

@@ -101,8 +101,11 @@ class StepSource(Protocol):
         The round that produces scored_version may still be open, so this can precede its `record_round`.
         """
 
-    def has_backlog(self, round_count: float) -> bool:
-        """Return whether the queue holds the tokens of round_count full rounds."""
+    def take_more_steps(self, max_token_count: int) -> list[PendingStep]:
+        """Remove and return further steps for the round of the last `take_steps`, within its limit."""
+
+    def has_backlog(self, round_count: float, taken_token_count: int = 0) -> bool:
+        """Return whether the queue and taken_token_count exceed the tokens of round_count full rounds."""
 
     def refuse_steps(self, cause: RefusalCause) -> None:
         """Remove all steps, and resolve each with cause."""

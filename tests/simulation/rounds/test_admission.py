@@ -75,7 +75,7 @@ def test_deferred_steps_return_to_the_queue_before_the_commit():
             for process in simulation.processes.values():
                 limited_round_count += process.queue.last_report.is_size_limited
                 assert not any(
-                    AdmissionResult.DEFERRED in attempt.admission_results.values()
+                    AdmissionResult.DEFERRED in attempt.proposer.admission_results.values()
                     for attempt in process.attempts
                 )
         assert limited_round_count

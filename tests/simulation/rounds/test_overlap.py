@@ -85,7 +85,7 @@ def test_abort_returns_the_steps_of_all_rounds_and_keeps_the_oldest_computation(
             step
             for process in survivors
             for attempt in process.attempts
-            for step in attempt.admission_results
+            for step in attempt.proposer.admission_results
         ]
         computations = [process.attempts[0].computation for process in survivors]
         assert steps and any(computations)

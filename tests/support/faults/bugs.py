@@ -57,6 +57,9 @@ def _replace_one_computation(injector: Injector, min_step_count: int = 1):
                 faulty_payloads.pop(version + 1, None)
                 return await original(trainer, version, payloads, emit_gradient, report)
             faulty_payloads[version + 1] = payloads[0]
+            while not report.feed.steps.is_closed:
+                await asyncio.sleep(0.01)
+            payloads = [*payloads, *report.feed.steps.payloads]
             report.set_dropped_step_count(0)
             return await compute_faulty_steps(compute_correct_steps, trainer, list(payloads), emit_gradient)
 

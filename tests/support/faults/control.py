@@ -29,6 +29,7 @@ class Faults(msgspec.Struct, frozen=True, kw_only=True):
     is_commit_reply_lost: bool = False
     compute_delay_seconds: float = 0.0
     has_permanent_backlog: bool = False
+    is_always_busy: bool = False  # It proposes its first batch before the parent has an update.
     is_always_truncated: bool = False  # Each computation drops all the steps that it can.
     sync_delay_seconds: float = 0.0
     # (file name prefix, version): such files stop syncing once the log entry of that version is written.

@@ -20,6 +20,7 @@ from splittune.replication.formats.peer_messages import FetchHistory, FetchPart
 from splittune.replication.formats.pool_record import POOL_KEY, decode_record
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
+from splittune.replication.rounds import proposer
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.stragglers import Demotion
 from splittune.replication.state.replica import Replica
@@ -154,15 +155,20 @@ def inject_round_faults(injector: Injector) -> None:
         computed_versions.add(version)
         report.truncation_flag[0] |= injector.faults.is_always_truncated
         scores = await original(trainer, version, payloads, emit_gradient, report)
-        if len(scores) < len(payloads):
+        if report.feed.steps.payloads:
+            injector.record_occurrence("streamed_steps")
+        if len(scores) < len(payloads) + len(report.feed.steps.payloads):
             injector.record_occurrence("truncation")
         if scores[0].version_lag:
             injector.record_occurrence("stale_steps")
         return scores
 
     @wrap_function(StepScheduler, "has_backlog")
-    def has_backlog(original, scheduler, round_count):
-        return injector.faults.has_permanent_backlog or original(scheduler, round_count)
+    def has_backlog(original, scheduler, round_count, *arguments):
+        is_busy = injector.faults.is_always_busy and round_count == proposer._BUSY_ROUNDS
+        return (
+            is_busy or injector.faults.has_permanent_backlog or original(scheduler, round_count, *arguments)
+        )
 
     @wrap_function(RoundAttempt, "collect_result")
     async def collect_result(original, attempt, branch_tag):

@@ -270,7 +270,9 @@ class Peers:
                 if message.topic not in mailbox.arrival_times:
                     self._signal.notify()  # It may start the round on this member.
                 mailbox.add_message(message, body)
-                self._activity.record_progress()
+                # New uploads cause these two even while the rounds are blocked.
+                if message.topic not in (Topic.PROPOSAL, Topic.ADMISSION):
+                    self._activity.record_progress()
             case Heartbeat() if message.info.member_id != self._info.member_id:
                 self._store_heartbeat(message)
                 self._view.observe_epoch(message.epoch)

@@ -40,16 +40,17 @@ class Topic(IntEnum):
     """The messages of a round, in the order in which they occur."""
 
     OPEN = 0  # From the coordinator to all, which then propose.
-    PROPOSAL = 1  # To the coordinator; value: Proposal.
+    PROPOSAL = 1  # To the coordinator, for each batch of steps; value: Proposal.
     ADMISSION = 2  # From the coordinator; value: one `plan.AdmissionResult` byte for each proposed step.
-    TRUNCATE = 3  # From the coordinator to the members that have sent no step count.
-    STEP_COUNT = 4  # To the coordinator; value: how many of its admitted steps the sender computes.
-    PLAN = 5  # From the coordinator to all; value: RoundPlan.
-    GRADIENT = 6  # To the tile's owner; body: the gradient.
-    UPDATE = 7  # From the owner to all; body: the update.
-    SCORES = 8  # To all, once the previous round is applied; value: MemberScores.
-    DURABLE = 9  # To the coordinator; value: the manifest hash.
-    COMMITTED = 10  # From the coordinator to all; value: the manifest hash.
+    CLOSE = 3  # From the coordinator to the members that have sent no step count: propose no more.
+    TRUNCATE = 4  # Likewise, and drop the steps that have hardly started.
+    STEP_COUNT = 5  # To the coordinator; value: how many of its admitted steps the sender computes.
+    PLAN = 6  # From the coordinator to all; value: RoundPlan.
+    GRADIENT = 7  # To the tile's owner; body: the gradient.
+    UPDATE = 8  # From the owner to all; body: the update.
+    SCORES = 9  # To all, once the previous round is applied; value: MemberScores.
+    DURABLE = 10  # To the coordinator; value: the manifest hash.
+    COMMITTED = 11  # From the coordinator to all; value: the manifest hash.
 
 
 class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -63,9 +64,18 @@ class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
     identities: bytes  # See `plan.encode_identities`.
-    commands: list[Command]
-    arithmetic: Arithmetic
-    late_ranks: list[int] | None  # In the sender's last complete round; None if it has reported that.
+    is_open: bool  # Another proposal may follow its admission.
+    has_caught_up: bool  # The sender does not need a longer round.
+    # Only a member's first proposal of a round has the other fields.
+    commands: list[Command] = []
+    arithmetic: Arithmetic = Arithmetic()
+    late_ranks: list[int] | None = None  # In the sender's last complete round; None if it has reported that.
+    finish_seconds: float = 0.0  # From a truncation to the sender's last gradient, in recent rounds.
+
+    @property
+    def needs_answer(self) -> bool:
+        """If the first proposal does not, its sender's step count is 0."""
+        return bool(self.identities) or self.is_open
 
 
 class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):

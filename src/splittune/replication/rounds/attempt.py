@@ -1,8 +1,9 @@
 """One member's part in one attempt at a round. Indented steps wait for the step above and for their notes.
 
-    take and propose steps          the parent has a plan, and an update unless a full round is queued
+    take and propose steps          the parent has a plan, and an update unless this member is busy
       compute the admitted ones     except in stale steps, a layer waits for its tiles of the parent's update
-        report the step count       at the latest when the coordinator asks for a truncation
+        add further batches         until the coordinator closes the round
+          report the step count     at the latest when the coordinator asks for a truncation
     receive the plan                a member that is not in it returns its steps
       send gradients to the owners
       reduce own tiles              the gradients of the plan's members; the parent is staged
@@ -15,7 +16,7 @@ discards. `RoundCommit` then makes the result durable (journal/0242).
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 import msgspec
 
@@ -26,25 +27,19 @@ from splittune.protocol.control import Command
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.exchange.scores import exchange_scores, list_scoring_ranks
 from splittune.replication.exchange.tiles import TileExchange
-from splittune.replication.formats.peer_messages import MemberScores, Proposal, RoundPlan, Topic
+from splittune.replication.formats.peer_messages import MemberScores, RoundPlan, Topic
 from splittune.replication.formats.pool_record import LEDGER_PART
-from splittune.replication.interface import PendingStep
 from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, StateDigestError
 from splittune.replication.rounds.computation import Computation
 from splittune.replication.rounds.coordinator import RoundCoordinator
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.plan import (
-    AdmissionResult,
     build_ledger_update,
-    encode_identities,
     group_steps,
 )
+from splittune.replication.rounds.proposer import StepProposer
 from splittune.replication.rounds.stragglers import Demotion, find_late_ranks
 
-# Queue lengths, in full rounds. From the first, a member takes its steps while it still computes the parent's
-# gradients. From the second, they would not all fit between the parent's updates and the deadline.
-_EARLY_TAKE_ROUNDS = 0.9
-_STALE_ROUNDS = 0.6
 _AGE_QUANTILE_COUNT = 16
 
 
@@ -64,11 +59,7 @@ class RoundAttempt:
         """computation is a finished one of an aborted attempt on the same weights, which replaces a take."""
         self.channel = channel
         self.events = RoundEvents()
-        # The steps that this attempt must answer or return.
-        self.admission_results: dict[PendingStep, int | None] = dict.fromkeys(
-            computation.steps if computation else ()
-        )
-        self.computation = computation
+        self.proposer = StepProposer(state, channel, parent, take_commands, computation)
         self.plan: RoundPlan  # Valid once has_plan is set.
         self.has_plan = asyncio.Event()
         self.updates: dict[int, Buffer] = {}  # By part.
@@ -76,8 +67,11 @@ class RoundAttempt:
         self.timeline.record_event("open")
         self._state = state
         self._parent = parent
-        self._take_commands = take_commands
         self._coordinator: RoundCoordinator | None = None
+
+    @property
+    def computation(self) -> Computation | None:
+        return self.proposer.computation
 
     async def exchange_tiles(self) -> None:
         """Return once the round is staged. Raises RoundAbortedError."""
@@ -137,14 +131,6 @@ class RoundAttempt:
             ranks = self._coordinator.list_awaited_ranks()
         return (ranks or {channel.coordinator_rank}) - {channel.rank}
 
-    def return_steps(self, steps: Iterable[PendingStep]) -> None:
-        """Put those of steps that have no outcome back into the queue."""
-        steps = list(steps)
-        for step in steps:
-            del self.admission_results[step]
-        if unresolved_steps := [step for step in steps if not step.outcome.done()]:
-            self._state.step_source.return_steps(unresolved_steps)
-
     def finish_trace(self) -> None:
         """Pass the timeline to its tracer, if it has one."""
         timeline, computation = self.timeline, self.computation
@@ -175,7 +161,7 @@ class RoundAttempt:
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel
-        await run_until_first(self._propose_steps(), channel.wait_for_topic(Topic.PLAN))
+        await run_until_first(self.proposer.run(), channel.wait_for_topic(Topic.PLAN))
         message, _ = await channel.receive_message(Topic.PLAN)
         plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
         self.timeline.record_event("plan")
@@ -183,81 +169,8 @@ class RoundAttempt:
         state.policy.add_round(plan.late_ranks, plan.hold_round_count)
         self.events.has_commands = bool(plan.commands)
         if channel.rank not in plan.step_counts:
-            await self._discard_computation()
-            self.return_steps(self.admission_results)
+            await self.proposer.discard_steps()
         self.has_plan.set()
-
-    async def _propose_steps(self) -> None:
-        state, channel = self._state, self.channel
-        if not state.step_source.has_backlog(_EARLY_TAKE_ROUNDS):  # Later steps can still join at no cost.
-            await self._parent.has_update.wait()
-        has_backlog = state.step_source.has_backlog(_STALE_ROUNDS)
-        if Topic.PLAN in channel.mailbox.arrival_times:
-            return
-        self.timeline.record_event("take")
-        if not self.admission_results and channel.version != state.empty_version:
-            self.admission_results = dict.fromkeys(state.step_source.take_steps(channel.version - 1))
-        self.timeline.values["taken_step_count"] = len(self.admission_results)
-        identities = encode_identities(list(self.admission_results))
-        proposal = Proposal(identities, self._take_commands(), state.trainer.arithmetic, state.late_ranks)
-        state.late_ranks = None
-        channel.send_message(
-            [channel.coordinator_rank], Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal)
-        )
-        if self.admission_results:
-            message, _ = await channel.receive_message(Topic.ADMISSION)
-            self.admission_results = dict(zip(self.admission_results, message.value, strict=True))
-            # Until the commit, admission would not count them, and the next rounds would take newer steps.
-            self.return_steps(
-                step for step, result in self.admission_results.items() if result == AdmissionResult.DEFERRED
-            )
-        self.timeline.record_event("admission")
-        step_count = await self._compute_steps(state.settings.max_stale_fraction if has_backlog else 0.0)
-        self.timeline.record_event("step_count_final")
-        if identities:
-            value = msgspec.msgpack.encode(step_count)
-            channel.send_message([channel.coordinator_rank], Topic.STEP_COUNT, value=value)
-
-    async def _compute_steps(self, stale_fraction: float) -> int:
-        """Start computing the admitted steps, and return how many of them remain once that is final."""
-        steps = [
-            step for step, result in self.admission_results.items() if result == AdmissionResult.ADMITTED
-        ]
-        if not steps:
-            self.computation = None
-            return 0
-        if not (self.computation and self.computation.steps == steps):
-            stale_fraction *= not self._parent.is_staged.is_set()
-            self.computation = Computation(
-                self._state.trainer, self.channel.version - 1, steps, stale_fraction, self.timeline
-            )
-        report = self.computation.report
-
-        async def truncate_on_request() -> None:
-            await self.channel.wait_for_topic(Topic.TRUNCATE)
-            report.truncation_flag[0] = 1
-            self.timeline.record_event("truncation")
-            await report.is_step_count_final.wait()
-
-        await run_until_first(self._track_computation(self.computation), truncate_on_request())
-        step_count = len(self.computation.steps)
-        self.return_steps(steps[step_count:])
-        return step_count
-
-    async def _track_computation(self, computation: Computation) -> None:
-        """Wait for the final step count. That counts as this member's work once it has the parent's tiles."""
-        event = computation.report.is_step_count_final
-
-        async def track_wait() -> None:
-            await self._parent.is_staged.wait()
-            await self._state.activity.track_operation(event.wait(), computation.relative_cost)
-
-        await run_until_first(event.wait(), track_wait())
-
-    async def _discard_computation(self) -> None:
-        if self.computation:
-            await self.computation.cancel()
-            self.computation = None
 
     async def _send_gradients(self, exchange: TileExchange) -> None:
         if computation := self.computation:

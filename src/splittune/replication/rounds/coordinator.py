@@ -3,6 +3,11 @@
 Time decides only which members and how many of their steps the plan contains. No promise depends on it.
 """
 
+import asyncio
+import statistics
+from functools import partial
+from typing import NoReturn
+
 import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
@@ -27,7 +32,10 @@ class RoundCoordinator:
         self._parent = parent
         self._selection = StepSelection(channel.version, state.ledger, state.settings)
         self._expected_ranks = set(channel.ranks) - state.policy.get_ranks_with(Demotion.NO_STEPS)
-        self._proposals: dict[int, Proposal] = {}
+        self._proposals: dict[int, Proposal] = {}  # Each member's first.
+        self._unanswered_proposals: dict[int, Proposal] = {}
+        self._caught_up_ranks: set[int] = set()
+        self._first_step_times: dict[int, float] = {}  # By rank: when its first step was admitted.
         self._step_counts: dict[int, int] = {}  # Of the members whose count is final.
         self._signal = ChangeSignal()
         # Under a budget, a round's size is limited, and the earliest proposal would take all of it.
@@ -41,7 +49,10 @@ class RoundCoordinator:
             await self._parent.is_applied.wait()
         channel.send_message(channel.ranks, Topic.OPEN)
         await run_until_first(
-            self._receive_proposals(), self._receive_step_counts(), self._wait_for_members()
+            self._receive_proposals(),
+            self._receive_step_counts(),
+            self._close_round(),
+            self._wait_for_members(),
         )
         channel.send_message(channel.ranks, Topic.PLAN, value=msgspec.msgpack.encode(self._build_plan()))
 
@@ -51,25 +62,37 @@ class RoundCoordinator:
     async def _receive_proposals(self) -> None:
         while True:
             message, _ = await self._channel.receive_message(Topic.PROPOSAL)
-            self._proposals[message.sender_rank] = msgspec.msgpack.decode(message.value, type=Proposal)
-            if self._can_admit or self._expected_ranks <= self._proposals.keys():
+            rank, proposal = message.sender_rank, msgspec.msgpack.decode(message.value, type=Proposal)
+            self._proposals.setdefault(rank, proposal)
+            self._unanswered_proposals[rank] = proposal
+            if proposal.has_caught_up:
+                self._caught_up_ranks.add(rank)
+            if self._channel.mailbox.queues[Topic.PROPOSAL].empty():  # Several cost about as much as one.
+                self._can_admit |= self._expected_ranks <= self._proposals.keys()
                 self._admit_steps()
-            self._signal.notify()
 
     def _admit_steps(self) -> None:
-        """Answer the proposals that have no admission results yet."""
-        selection = self._selection
-        ranks = sorted(self._proposals.keys() - selection.token_counts.keys())
-        if not ranks:
+        self._signal.notify()
+        if not (self._can_admit and self._unanswered_proposals):
             return
-        identities = {rank: self._proposals[rank].identities for rank in ranks}
-        for rank, results in zip(
-            ranks, selection.admit_steps(identities, self._list_open_rounds()), strict=True
-        ):
-            if results:
+        proposals, self._unanswered_proposals = dict(sorted(self._unanswered_proposals.items())), {}
+        identities = {rank: proposal.identities for rank, proposal in proposals.items()}
+        all_results = self._selection.admit_steps(identities, self._list_open_rounds())
+        for (rank, proposal), results in zip(proposals.items(), all_results, strict=True):
+            if self._selection.token_counts[rank]:
+                self._first_step_times.setdefault(rank, get_time())
+            if proposal.needs_answer:
                 self._channel.send_message([rank], Topic.ADMISSION, value=results)
             else:
                 self._step_counts[rank] = 0
+
+    async def _close_round(self) -> NoReturn:
+        """A round is as short as its busiest member allows, and the others add steps for as long."""
+        await self._signal.wait_until(
+            lambda: self._expected_ranks <= self._caught_up_ranks | self._step_counts.keys()
+        )
+        self._channel.send_message(set(self._channel.ranks) - self._step_counts.keys(), Topic.CLOSE)
+        await asyncio.Future[NoReturn]()
 
     async def _receive_step_counts(self) -> None:
         while True:
@@ -95,13 +118,28 @@ class RoundCoordinator:
         await wait_until(lambda: self._expected_ranks <= self._proposals.keys(), get_grace_seconds())
         self._can_admit = True
         self._admit_steps()
+        untruncated_ranks = set(channel.ranks)
+        for lead_seconds, rank in self._list_slow_members(compute_seconds / 3):
+            has_count = partial(self._step_counts.__contains__, rank)
+            if not await wait_until(has_count, truncation_time - lead_seconds - get_time()):
+                channel.send_message([rank], Topic.TRUNCATE)
+                untruncated_ranks.remove(rank)
         if not await wait_until(lambda: is_complete() and self._has_quorum(), truncation_time - get_time()):
-            channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
+            channel.send_message(untruncated_ranks - self._step_counts.keys(), Topic.TRUNCATE)
             request_time = get_time()
             await wait_until(self._has_quorum)
             report_time = self._estimate_report_time(request_time, proposal_seconds)
             deadline = max(report_time, self._estimate_longest_step_time(start_time)) + get_grace_seconds()
             await wait_until(is_complete, deadline - get_time())
+
+    def _list_slow_members(self, max_lead_seconds: float) -> list[tuple[float, int]]:
+        """Return by how much earlier than the others to truncate which member, so that all end together."""
+        durations = {rank: p.finish_seconds for rank, p in self._proposals.items() if p.finish_seconds}
+        typical_seconds = statistics.median_low(durations.values() or [0.0])
+        leads = [
+            (min(seconds - typical_seconds, max_lead_seconds), rank) for rank, seconds in durations.items()
+        ]
+        return sorted((lead for lead in leads if lead[0] > 0), reverse=True)
 
     def _estimate_report_time(self, request_time: float, proposal_seconds: float) -> float:
         """Return when a member as distant as the quorum, which has just answered the truncation, does so."""
@@ -123,7 +161,12 @@ class RoundCoordinator:
         token_ratio = longest_count / max(1, finished_count)
         token_ratio *= estimate_length_ratio(longest_count) / estimate_length_ratio(finished_count)
         report_times = self._channel.mailbox.arrival_times.get(Topic.STEP_COUNT, {})
-        return start_time + token_ratio * (max(report_times.values(), default=start_time) - start_time)
+        duration_seconds = token_ratio * (max(report_times.values(), default=start_time) - start_time)
+        # A member's first step may have arrived in a late batch.
+        first_times = self._first_step_times
+        typical_time = statistics.median_low(first_times.values() or [start_time])
+        waiting_times = [time for rank, time in first_times.items() if rank not in self._step_counts]
+        return start_time + duration_seconds + max([typical_time, *waiting_times]) - typical_time
 
     def _has_quorum(self) -> bool:
         """Return whether the round may continue with only the members whose step count is final."""

@@ -95,18 +95,17 @@ class StepSelection:
         self._settings = settings
         self._identities: dict[int, npt.NDArray[np.void]] = {}  # By rank.
         self._device_keys: set[int] = set()
+        self._uploaded_token_count = 0
         self._previous_step_numbers: list[int] = []  # Of each step's device; 0 for none. Set by `close`.
 
     def admit_steps(self, proposals: Mapping[int, bytes], earlier: Sequence["StepSelection"]) -> list[bytes]:
-        """Return the results for each of proposals, which maps new ranks to their `encode_identities`."""
+        """Return the results for each of proposals, which maps ranks to their `encode_identities`."""
         steps = np.frombuffer(b"".join(proposals.values()), _IDENTITY_DTYPE)
         step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals.values()]
         budget = self._ledger.control.token_budget
         # Generated steps spend neither the budget nor the round's share of it.
-        generated_count = self._ledger.generated_token_count + sum(
-            selection._count_generated_tokens() for selection in earlier
-        )
-        remaining_count = budget + generated_count - self._sum_totals(earlier).token_count
+        remaining_count = budget + self._ledger.generated_token_count - self._ledger.token_count
+        remaining_count -= sum(selection._uploaded_token_count for selection in earlier)
         results = self._check_steps(steps, is_finished=remaining_count <= 0)
         # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
         for selection in (*earlier, self):
@@ -121,7 +120,7 @@ class StepSelection:
         is_counted = is_uploaded(steps)[candidates]
         token_counts = steps["token_count"][candidates] * is_counted
         token_limit = min(max(1, budget // self._settings.min_round_count), remaining_count)
-        token_limit -= sum(self.token_counts.values()) - self._count_generated_tokens()
+        token_limit -= self._uploaded_token_count
         is_within_limit = (np.cumsum(token_counts) - token_counts < token_limit) | ~is_counted
         results[candidates] = np.where(
             is_within_limit, AdmissionResult.ADMITTED.value, AdmissionResult.DEFERRED.value
@@ -133,7 +132,7 @@ class StepSelection:
         for rank, rank_steps, rank_results in zip(
             proposals, np.split(steps, starts), all_results, strict=True
         ):
-            self._store_steps(rank, rank_steps[rank_results == AdmissionResult.ADMITTED.value])
+            self._append_steps(rank, rank_steps[rank_results == AdmissionResult.ADMITTED.value])
         return [rank_results.tobytes() for rank_results in all_results]
 
     def count_longest_step_tokens(self, ranks: Iterable[int]) -> int:
@@ -141,9 +140,10 @@ class StepSelection:
 
     def close(self, step_counts: Mapping[int, int], earlier: Sequence["StepSelection"]) -> RoundProgress:
         """Keep only each rank's leading step_counts[rank] steps, and return the schedule's inputs."""
-        self._device_keys.clear()
-        for rank, steps in self._identities.items():
-            self._store_steps(rank, steps[: step_counts.get(rank, 0)])
+        identities = self._identities
+        self._identities, self._device_keys, self.token_counts, self._uploaded_token_count = {}, set(), {}, 0
+        for rank, steps in identities.items():
+            self._append_steps(rank, steps[: step_counts.get(rank, 0)])
         sessions = self._ledger.get_sessions(np.fromiter(self._device_keys, np.uint64))
         self._previous_step_numbers = sessions["record"]["step_number"].tolist()
         return build_round_progress(
@@ -175,11 +175,11 @@ class StepSelection:
         results[steps["chain_hash"] != sessions["chain_hash"]] = AdmissionResult.OUT_OF_ORDER
         return results
 
-    def _count_generated_tokens(self) -> int:
-        return sum(map(_sum_generated_tokens, self._identities.values()))
-
-    def _store_steps(self, rank: int, steps: npt.NDArray[np.void]) -> None:
-        self._identities[rank], self.token_counts[rank] = steps, int(steps["token_count"].sum())
+    def _append_steps(self, rank: int, steps: npt.NDArray[np.void]) -> None:
+        earlier_steps, token_count = self._identities.get(rank, steps[:0]), int(steps["token_count"].sum())
+        self._identities[rank] = np.frombuffer(earlier_steps.tobytes() + steps.tobytes(), _IDENTITY_DTYPE)
+        self.token_counts[rank] = self.token_counts.get(rank, 0) + token_count
+        self._uploaded_token_count += token_count - _sum_generated_tokens(steps)
         self._device_keys.update(steps["device_key"].tolist())
 
     def _sum_totals(self, earlier: Sequence["StepSelection"]) -> RunningTotals:

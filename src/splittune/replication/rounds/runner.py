@@ -115,7 +115,9 @@ class EpochRunner:
 
     def refuse_pending_work(self) -> None:
         """Tell waiting clients to retry on another member. Proposed work may still commit."""
-        steps = [step for open_round in self._rounds for step in open_round.attempt.admission_results]
+        steps = [
+            step for open_round in self._rounds for step in open_round.attempt.proposer.admission_results
+        ]
         steps += self._non_finite_steps.held_steps
         for step in steps + (self._computation.steps if self._computation else []):
             step.set_outcome(RefusalCause.UNAVAILABLE)
@@ -178,7 +180,9 @@ class EpochRunner:
             attempt = self._rounds.pop().attempt
             attempt.timeline.record_event("abort")
             attempt.finish_trace()
-            attempt.return_steps(step for step in attempt.admission_results if step not in kept_steps)
+            attempt.proposer.return_steps(
+                step for step in attempt.proposer.admission_results if step not in kept_steps
+            )
             self._withdraw_commands(attempt.channel.version)
 
     async def _load_state(self, record: PoolRecord) -> None:
@@ -315,11 +319,13 @@ class EpochRunner:
         attempt.events.is_applied.set()
         # Outcomes wait for the commit even for refused steps: it proves that the ledger was current.
         # If `roll_forward` committed the round without all copies, the next round answers its steps.
-        for step, result in () if context.view.record.lacks_copies else attempt.admission_results.items():
+        for step, result in (
+            () if context.view.record.lacks_copies else attempt.proposer.admission_results.items()
+        ):
             answer = ledger.check_sequence(step.device_key, step.sequence, step.chain_hash)
             if outcome := answer or _ADMISSION_OUTCOMES.get(result):
                 step.set_outcome(outcome)
-        attempt.return_steps(attempt.admission_results)
+        attempt.proposer.return_steps(attempt.proposer.admission_results)
         if steps := self._non_finite_steps.release_steps():
             context.step_source.return_steps(steps)
         for future, pending in self._commands.items():

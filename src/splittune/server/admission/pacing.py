@@ -64,6 +64,9 @@ class RoundPacer:
         self.has_training_started |= step_count > 0
         self._has_requeued_steps = False
 
+    def record_more_steps(self, step_count: int) -> None:
+        self._taken_step_count += step_count
+
     def record_return(self) -> None:
         """Observe that a round could not hold all its steps, so waiting would only lower the capacity."""
         self._has_requeued_steps = True

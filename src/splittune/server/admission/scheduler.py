@@ -85,6 +85,7 @@ class StepScheduler:
         self._has_taken_steps = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
+        self._remaining_token_count = 0  # That the round of the last take may still get.
         self._sent_load = self._build_load_report()
 
     @property
@@ -230,8 +231,17 @@ class StepScheduler:
         self._pacer.record_take(len(steps), now)
         return list(steps)
 
-    def has_backlog(self, round_count: float) -> bool:
-        return self.queue.token_count >= round_count * self.capacity.round_token_budget
+    def take_more_steps(self, max_token_count: int) -> list[PendingStep]:
+        now, max_token_count = self._get_time(), min(max_token_count, self._remaining_token_count)
+        steps = self.queue.pop_steps(max_token_count, min_step_count=0)
+        for step in steps:
+            step.times.proposed = now
+            self._remaining_token_count -= step.payload.token_count
+        self._pacer.record_more_steps(len(steps))
+        return list(steps)
+
+    def has_backlog(self, round_count: float, taken_token_count: int = 0) -> bool:
+        return self.queue.token_count + taken_token_count > round_count * self.capacity.round_token_budget
 
     def refuse_steps(self, cause: RefusalCause) -> None:
         self.queue.refuse_steps(cause)
@@ -339,9 +349,10 @@ class StepScheduler:
         # A smaller queue stays whole, since closed-loop devices would remain in two groups (journal/0292).
         if not self._has_taken_steps and capacity.tokens_per_second and self.has_backlog(0.6):
             fraction = _FIRST_ROUND_FRACTION
-        return self.queue.pop_steps(
-            min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
-        )
+        max_token_count = min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
+        steps = self.queue.pop_steps(max_token_count)
+        self._remaining_token_count = max_token_count - sum(step.payload.token_count for step in steps)
+        return steps
 
     def _build_load_report(self) -> LoadReport:
         controller, now = self._controller, self._get_time()

@@ -57,12 +57,15 @@ class StepQueue:
         """Order the steps by get_key, and then by their arrival."""
         self._steps = deque(sorted(self._steps, key=lambda step: (get_key(step.times), step.times.received)))
 
-    def pop_steps(self, max_token_count: int) -> list[QueuedStep]:
-        """Remove the first steps that fit in max_token_count, and at least one."""
+    def pop_steps(self, max_token_count: int, min_step_count: int = 1) -> list[QueuedStep]:
+        """Remove the first steps that fit in max_token_count, and at least min_step_count."""
         steps: list[QueuedStep] = []
         token_count = 0
         while self._steps:
-            if steps and token_count + self._steps[0].payload.token_count > max_token_count:
+            if (
+                len(steps) >= min_step_count
+                and token_count + self._steps[0].payload.token_count > max_token_count
+            ):
                 break
             steps.append(self._steps.popleft())
             token_count += steps[-1].payload.token_count

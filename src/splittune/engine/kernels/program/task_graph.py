@@ -1,16 +1,4 @@
-"""Runs a round's passes as a graph of single-threaded tasks, without ever taking the GIL.
-
-A task repacks one tile's weights, runs one stage of one microbatch, or computes one tile's gradient over all
-microbatches. A free thread takes the first task that is ready, in that order of kinds, with tiles in the
-order of the forward pass. So the gradients whose updates the next round needs first leave first, and the
-remaining gradients hide their exchange. A thread sleeps while no task is ready.
-
-Earlier microbatches run ahead of later ones, so dropping the later ones wastes little work. The tasks of a
-dropped microbatch do nothing.
-
-Leading microbatches may be stale: they run on the packed weights of the previous version, while the threads
-would otherwise wait for its updates. No tile is repacked until they have finished (journal/0243).
-"""
+"""Runs the tasks of a `TaskQueue`, each on one thread, without ever taking the GIL."""
 
 from typing import NamedTuple
 
@@ -37,13 +25,9 @@ from splittune.engine.kernels.codegen.synchronization import (
     add_atomic,
     get_element_address,
     load_atomic,
-    lock_mutex,
     read_event_count,
     read_nanoseconds,
-    signal_event,
-    unlock_mutex,
     wait_for_event,
-    write_int32,
 )
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.layers import attention
@@ -55,18 +39,16 @@ from splittune.engine.kernels.products.layouts import (
     get_packed_size,
     get_row_capacity,
 )
+from splittune.engine.kernels.program import task_queue
 from splittune.engine.kernels.program.interpreter import Code, Microbatch, run_stage
-from splittune.engine.kernels.program.truncation import Truncation, get_kept_count, update_truncation
+from splittune.engine.kernels.program.task_queue import Int64Array, TaskQueue
 from splittune.engine.kernels.updates.encodings import encode_rows
 from splittune.engine.kernels.updates.low_rank import get_factors_size
 from splittune.engine.kernels.updates.weight_tiles import (
     REPACKING_SCRATCH_BYTES,
     WeightTiles,
-    is_tile_available,
     repack_tile,
 )
-
-Int64Array = npt.NDArray[np.int64]
 
 # A matrix tile's gradient is left.T @ right over the saved operands with these offsets per row.
 TILE_DTYPE = np.dtype(
@@ -75,13 +57,6 @@ TILE_DTYPE = np.dtype(
     + [(name, np.int64) for name in ("left_offset", "right_offset", "element_type")]
 )
 ACCUMULATOR_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE * FLOAT32_BYTES + VECTOR_BYTES)
-
-REPACKING, STAGES, GRADIENTS, WAITING, ACTIVITY_COUNT = range(5)  # Indexes of `Progress.nanoseconds`.
-# Sent through the pipe like tile indexes: no task reads the weights any longer; the version is overwritten;
-# the number of kept microbatches is final.
-WEIGHTS_RELEASED, VERSION_LOST, KEPT_COUNT_FINAL = -1, -2, -3
-
-_NO_READY_TASK, _NO_TASK_LEFT = -1, -2
 
 
 class Tokens(NamedTuple):
@@ -102,17 +77,13 @@ class Tokens(NamedTuple):
 class Chunk(NamedTuple):
     """Consecutive microbatches whose activations are in memory together."""
 
-    token_starts: Int64Array  # Each of these three has one element for each microbatch, and then the end.
+    # Each of these three has one element for each microbatch, and then the end. They are filled as needed.
+    token_starts: Int64Array
     note_starts: Int64Array
     saved_addresses: Int64Array
-    private_count: int  # The later microbatches start only when lease_number is the oldest lease.
-    stale_count: int  # Of the leading microbatches.
-    lease_number: int
-    oldest_lease_number: Int64Array
-    vector_gradients: Matrix  # One row for each microbatch of this and the earlier chunks.
+    vector_gradients: Matrix  # One row for each microbatch of the round.
+    first_index: int  # Of its first microbatch, within the round.
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
-    truncation: Truncation
-    is_first: bool
     is_last: bool
 
 
@@ -129,40 +100,11 @@ class Inputs(NamedTuple):
 
     weights: WeightTiles
     version: int
-    events: int  # The address of an `EventCount` that is signalled when a task may have become ready.
 
 
 class Progress(NamedTuple):
-    """The counters that the threads of one chunk share."""
-
-    task_order: Int64Array  # All tasks, by priority.
-    claim_counts: Int64Array  # By task. The thread that raises it from 0 runs the task.
-    completion_counts: Int64Array  # By task.
-    stage_completion_counts: Int64Array
-    missing_tile_counts: Int64Array  # By stage: the tiles that it is the first to read, until repacked.
     nanoseconds: Int64Array  # By activity, summed over the threads.
     stop_flag: Int64Array  # Once its one element is nonzero, no further task starts.
-
-
-def create_progress(
-    tiles: npt.NDArray[np.void], stage_count: int, microbatch_count: int, thread_count: int
-) -> Progress:
-    task_count = 2 * len(tiles) + stage_count * microbatch_count
-    # About two microbatches per thread are in progress. With one, threads would idle behind the last.
-    window_size = 2 * thread_count
-    stages, indexes = np.divmod(np.arange(stage_count * microbatch_count), microbatch_count)
-    priorities = np.maximum(indexes, window_size) + stages * window_size / stage_count
-    task_order = np.arange(task_count)
-    task_order[len(tiles) : -len(tiles)] = len(tiles) + np.argsort(priorities, kind="stable")
-    return Progress(
-        task_order=task_order,
-        claim_counts=np.zeros(task_count, np.int64),
-        completion_counts=np.zeros(task_count, np.int64),
-        stage_completion_counts=np.zeros(stage_count, np.int64),
-        missing_tile_counts=np.bincount(tiles["first_stage"], minlength=stage_count),
-        nanoseconds=np.zeros(ACTIVITY_COUNT, np.int64),
-        stop_flag=np.zeros(1, np.int64),
-    )
 
 
 def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> int:
@@ -179,49 +121,6 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
 
 
 @compile_inline
-def _load_counter(counters: Int64Array, index: int) -> int:
-    return int(load_atomic(get_element_address(counters, index)))
-
-
-@compile_inline
-def _add_to_counter(counters: Int64Array, index: int, term: int) -> int:
-    """Return the counter's new value."""
-    return int(add_atomic(get_element_address(counters, index), term)) + term
-
-
-@compile_inline
-def _claim_task(
-    tiles: npt.NDArray[np.void], inputs: Inputs, chunk: Chunk, progress: Progress, start: int
-) -> int:
-    """Claim the first ready task from the index start of `Progress.task_order` on."""
-    result, first_gradient_task = _NO_TASK_LEFT, len(progress.claim_counts) - len(tiles)
-    microbatch_count = len(chunk.token_starts) - 1
-    has_shared_memory = _load_counter(chunk.oldest_lease_number, 0) == chunk.lease_number
-    last_stage = len(progress.stage_completion_counts) - 1
-    can_repack = _load_counter(progress.stage_completion_counts, last_stage) >= chunk.stale_count
-    for task in progress.task_order[start:]:
-        if _load_counter(progress.claim_counts, task):
-            continue
-        if task < len(tiles):
-            is_ready = can_repack and is_tile_available(inputs.weights, inputs.version, tiles[task]["index"])
-        elif task < first_gradient_task:
-            stage, index = divmod(task - len(tiles), microbatch_count)
-            if stage == 0:
-                is_ready = has_shared_memory or index < chunk.private_count
-            else:
-                is_ready = _load_counter(progress.completion_counts, task - microbatch_count) > 0
-            is_ready &= index < chunk.stale_count or _load_counter(progress.missing_tile_counts, stage) == 0
-        else:
-            stage = tiles[task - first_gradient_task]["last_stage"]
-            is_ready = _load_counter(progress.stage_completion_counts, stage) == microbatch_count
-        if not is_ready:
-            result = _NO_READY_TASK
-        elif _add_to_counter(progress.claim_counts, task, 1) == 1:
-            return int(task)
-    return result
-
-
-@compile_inline
 def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
     notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
@@ -233,21 +132,20 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
         tokens.gradient_sizes[start:stop],
         Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
-        slice_rows(vectors, vectors.row_count - (len(chunk.token_starts) - 1) + index, 1),
+        slice_rows(vectors, chunk.first_index + index, 1),
     )
 
 
 @compile_kernel
 def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Array) -> None:
-    kept_count = get_kept_count(chunk.truncation)
+    """operands has a row for each kept microbatch."""
     if tile["is_vector"]:
         clear_matrix(total)
-        row_count = chunk.vector_gradients.row_count - (len(chunk.token_starts) - 1) + kept_count
-        rows = slice_rows(chunk.vector_gradients, 0, row_count)
+        rows = slice_rows(chunk.vector_gradients, 0, chunk.first_index + len(operands))
         terms = slice_columns(rows, tile["column"], total.column_count)
         add_rows(terms, Matrix(total.address, 0, 1, total.column_count, ElementType.FLOAT32))
         return
-    operands, element_type = operands[:kept_count], cast_element_type(tile["element_type"])
+    element_type = cast_element_type(tile["element_type"])
     for index in range(len(operands)):
         token_count = chunk.token_starts[index + 1] - chunk.token_starts[index]
         address, row_capacity = chunk.saved_addresses[index], get_row_capacity(token_count)
@@ -260,13 +158,7 @@ def _sum_gradient(tile: np.void, chunk: Chunk, total: Matrix, operands: Int64Arr
             address + right,
             token_count,
         )
-    dispatch.accumulate_gradient(operands, element_type, total, not chunk.is_first)
-
-
-@compile_inline
-def _send_value(outputs: Outputs, value: int) -> None:
-    while not write_int32(outputs.pipe, value):
-        pass
+    dispatch.accumulate_gradient(operands, element_type, total, chunk.first_index > 0)
 
 
 @compile_kernel
@@ -282,7 +174,7 @@ def _compute_gradient(
     if chunk.is_last:
         outputs.squared_norms[index] = compute_squared_norm(total)
         encode_rows(total, gradient, scratch + ACCUMULATOR_BYTES)
-        _send_value(outputs, index)
+        task_queue.send_value(outputs.pipe, index)
 
 
 @compile_entry_point
@@ -293,58 +185,41 @@ def run_tasks(
     tokens: Tokens,
     chunk: Chunk,
     outputs: Outputs,
+    queue: TaskQueue,
     progress: Progress,
     scratch: int,
+    scratch_bytes: int,
     operands: Int64Array,
-) -> None:
-    """Run tasks until all have started.
+    task: Int64Array,
+) -> bool:
+    """Run tasks until all have started. Return False if the next needs more than scratch_bytes.
 
-    Threads call this together, each with its own scratch address and uninitialized operands [microbatch, 3].
+    Threads call this together, each with its own scratch address, uninitialized operands [microbatch, 3] and
+    task. That holds a result of `claim_task` between calls, and (WAITING, 0) at first.
     """
-    microbatch_count = len(chunk.token_starts) - 1
-    first_gradient_task = len(progress.claim_counts) - len(tiles)
-    first_backward_stage = len(progress.stage_completion_counts)
-    for tile in tiles:
-        first_backward_stage = min(first_backward_stage, tile["last_stage"])
-    order_start = 0  # All earlier tasks are claimed.
-    while True:
-        start_time, event_count = read_nanoseconds(), read_event_count(inputs.events)
-        if _load_counter(progress.stop_flag, 0):
-            return
-        while order_start < len(progress.task_order) and _load_counter(
-            progress.claim_counts, progress.task_order[order_start]
-        ):
-            order_start += 1
-        task = _claim_task(tiles, inputs, chunk, progress, order_start)
-        if task == _NO_TASK_LEFT:
-            return
-        if task == _NO_READY_TASK:
-            activity = WAITING
-            wait_for_event(inputs.events, event_count)
-        elif task < len(tiles):
-            activity = REPACKING
-            if repack_tile(inputs.weights, inputs.version, tiles[task]["index"], scratch):
-                if _add_to_counter(progress.missing_tile_counts, tiles[task]["first_stage"], -1) == 0:
-                    signal_event(inputs.events)
-            else:
-                _send_value(outputs, VERSION_LOST)
-        elif task < first_gradient_task:
-            activity = STAGES
-            stage, index = divmod(task - len(tiles), microbatch_count)
-            lock_mutex(inputs.events)
-            has_all_tiles = stage >= first_backward_stage and index >= chunk.stale_count
-            is_final = update_truncation(chunk.truncation, index + 1 if has_all_tiles else 0)
-            unlock_mutex(inputs.events)
-            if is_final and chunk.is_last:
-                _send_value(outputs, KEPT_COUNT_FINAL)
-            if index < get_kept_count(chunk.truncation):
-                run_stage(code, stage, _get_microbatch(tokens, chunk, index), scratch)
-            _add_to_counter(progress.completion_counts, task, 1)
-            is_complete = _add_to_counter(progress.stage_completion_counts, stage, 1) == microbatch_count
-            signal_event(inputs.events)
-            if is_complete and chunk.is_last and stage == len(progress.stage_completion_counts) - 1:
-                _send_value(outputs, WEIGHTS_RELEASED)
+    kind, index = task[0], task[1]
+    while not load_atomic(get_element_address(progress.stop_flag, 0)):
+        start_time, event_count = read_nanoseconds(), read_event_count(queue.events)
+        if kind == task_queue.WAITING:
+            kind, index = task_queue.claim_task(queue, inputs.weights, inputs.version)
+        if kind == task_queue.FINISHED:
+            break
+        if task_queue.load_scratch_bytes(queue) > scratch_bytes:
+            task[0], task[1] = kind, index
+            return False
+        if kind == task_queue.WAITING:
+            if not load_atomic(get_element_address(progress.stop_flag, 0)):  # Set before the event.
+                wait_for_event(queue.events, event_count)
         else:
-            activity = GRADIENTS
-            _compute_gradient(tiles[task - first_gradient_task], chunk, outputs, scratch, operands)
-        _add_to_counter(progress.nanoseconds, activity, read_nanoseconds() - start_time)
+            if kind == task_queue.STAGES:
+                run_stage(code, queue.next_stages[index], _get_microbatch(tokens, chunk, index), scratch)
+            elif kind == task_queue.GRADIENTS:
+                kept_operands = operands[: task_queue.get_kept_count(queue)]
+                _compute_gradient(tiles[index], chunk, outputs, scratch, kept_operands)
+            elif not repack_tile(inputs.weights, inputs.version, tiles[index]["index"], scratch):
+                task_queue.send_value(outputs.pipe, task_queue.VERSION_LOST)
+                break
+            task_queue.complete_task(queue, kind, index)
+        add_atomic(get_element_address(progress.nanoseconds, kind), read_nanoseconds() - start_time)
+        kind = task_queue.WAITING
+    return True
