@@ -190,9 +190,6 @@ def _apply_to_note(projections: Matrix, context: Matrix, heads: Heads) -> None:
             _rotate_head(key, heads, 1.0)
         _rotate_head(query, heads, 1.0)
         _compute_probabilities(query, key, heads.workspace)
-        for index in range(_count_blocks(projections.row_count)):
-            _prefetch_head(projections, key_index + group_count + 1, index, heads.head_size)
-            _prefetch_head(context, head + 1, index, heads.head_size)
         value = _get_head(projections, key_index + group_count, heads)
         mix_rows(heads.workspace, stride, False, value, _get_head(context, head, heads), False)
 
@@ -257,9 +254,6 @@ def _backpropagate_note(
         _compute_probabilities(query, key, workspace)
         _compute_scores(context_gradient, _get_head(projections, value_index, heads), score_gradients)
         _backpropagate_softmax(query, context_gradient, workspace)
-        for block_index in range(_count_blocks(length)):
-            for next_head in (head + 1, key_index + 1, value_index + 1):
-                _prefetch_head(gradients, next_head, block_index, heads.head_size)
         mix_rows(score_gradients, stride, False, key, _get_head(gradients, head, heads), False)
         for temporary, rows, index in (
             (_TRANSPOSED_PROBABILITIES, context_gradient, value_index),

@@ -27,6 +27,7 @@ from splittune.engine.kernels.codegen.memory import (
     load_float32,
     load_full_vector,
     load_scalar,
+    prefetch_line,
     store_float32,
 )
 from splittune.engine.kernels.codegen.vectors import (
@@ -168,8 +169,10 @@ def compute_squared_norms(queries: Matrix, query_index: int) -> Vector:
     return _square_block(_get_block(queries, query_index), queries.column_count)
 
 
-@define_intrinsic(void(int64, int64, STRIDED, UniTuple(int64, 4), boolean))
-def _mix_block(builder: Any, depth: Any, weights: Any, rows: Any, output: Any, is_added: Any) -> None:
+@define_intrinsic(void(int64, int64, STRIDED, UniTuple(int64, 4), boolean, int64))
+def _mix_block(
+    builder: Any, depth: Any, weights: Any, rows: Any, output: Any, is_added: Any, head_bytes: Any
+) -> None:
     """rows is (address, stride), and output is (address, row stride, row count, column count)."""
     rows, output = cgutils.unpack_tuple(builder, rows), cgutils.unpack_tuple(builder, output)
     vector_indexes = range(BLOCK_WIDTH // LANE_COUNT)
@@ -180,6 +183,10 @@ def _mix_block(builder: Any, depth: Any, weights: Any, rows: Any, output: Any, i
             load_full_vector(builder, emit_address(builder, address, index, VECTOR_BYTES))
             for index in vector_indexes
         ]
+        for index in vector_indexes:
+            prefetch_line(
+                builder, emit_address(builder, builder.add(address, head_bytes), index, VECTOR_BYTES)
+            )
         address = emit_address(builder, weights, loop.index, BLOCK_SIZE * FLOAT32_BYTES)
         for row in _ROWS:
             weight = emit_broadcast(
@@ -199,6 +206,7 @@ def _mix_block(builder: Any, depth: Any, weights: Any, rows: Any, output: Any, i
                         value = builder.fadd(builder.load(total), load_float32(builder, address, lane_count))
                         builder.store(value, total)
                     store_float32(builder, address, lane_count, builder.load(total))
+                    prefetch_line(builder, builder.add(address, head_bytes))
 
     is_full = builder.icmp_signed(">=", output[3], depth.type(BLOCK_WIDTH))
     with builder.if_else(builder.and_(is_full, builder.not_(is_added)), likely=True) as (if_usual, otherwise):
@@ -215,7 +223,7 @@ def mix_rows(
     """Set output to, or if is_added increase it by, weights @ rows. It reads up to 63 columns past rows.
 
     weights is the address of score blocks, with stride bytes for each block of output rows. They form a lower
-    triangle, or an upper one if is_transposed.
+    triangle, or an upper one if is_transposed. It prefetches the next head of rows and of output.
     """
     length = output.row_count
     for row in range(0, length, BLOCK_SIZE):
@@ -228,5 +236,6 @@ def mix_rows(
                 (rows.address + start * rows.row_stride + column * FLOAT32_BYTES, rows.row_stride),
                 (address, output.row_stride, length - row, output.column_count - column),
                 is_added,
+                output.column_count * FLOAT32_BYTES,
             )
         weights += stride

@@ -79,11 +79,11 @@ BYTE_SPAN_LENGTH = SPAN_DEPTH // WORD_BYTES
 # The largest L2 norm of the 64 values that share an int16 sum. Rounding adds at most 4, and 181**2 < 2**15.
 MAX_SPAN_NORM = 176
 RUN_LENGTH = 4  # In words.
-# The sizes of the runs in 16 words of INT16. Each starts with a pair.
-INT16_RUN_LENGTHS = (3, 3, 3, 3, 4)
-INT16_PAIR_STARTS = tuple(itertools.accumulate(INT16_RUN_LENGTHS[:-1], initial=0))
+# The sizes of the runs in 16 words of INT16. Each but the last starts with a pair.
+INT16_RUN_LENGTHS = (3, 3, 3, 3, 3, 1)
+INT16_PAIR_STARTS = tuple(itertools.accumulate(INT16_RUN_LENGTHS[:-2], initial=0))
 _SHORTS = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
-_ROWS_PER_BASE = 5  # x86 addresses as many rows from one base register and two for the stride.
+_ROWS_PER_BASE = 6  # x86 addresses as many rows from one base register, and the stride times 1, 3 and 5.
 
 
 def _emit_instruction(builder: Any, text: str, constraints: str, *operands: Any) -> Any:
@@ -301,8 +301,8 @@ class _Block:
             for row in base_rows
         ]
         row_offsets = [builder.mul(self._left_stride, start.type(row)) for row in range(base_rows.step)]
-        if not shape.is_left_panel:
-            row_offsets[3] = _emit_opaque_copy(builder, row_offsets[3])
+        for row in () if shape.is_left_panel else (3, 5):
+            row_offsets[row] = _emit_opaque_copy(builder, row_offsets[row])
         prefetch_address = cgutils.alloca_once_value(builder, emit_cell_address(builder, prefetch, start, 0))
         first, last = (
             emit_address(builder, self._right, index, self._right_stride) for index in (start, stop)

@@ -59,8 +59,8 @@ from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 # The blocks of products with weights, whose iterations read one cache line of each left row. A CPU with
 # separate adders has INT7 operands instead of INT8.
 if HAS_SEPARATE_ADDERS:
-    _BYTE_SHAPE = BlockShape(False, 10, WEIGHT_PANEL_WIDTH, (RUN_LENGTH,) * (LANE_COUNT // RUN_LENGTH))
-    _INT16_SHAPE = BlockShape(True, 10, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
+    _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (LANE_COUNT // RUN_LENGTH))
+    _INT16_SHAPE = BlockShape(True, 11, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
 else:
     _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * LANE_COUNT)
     _INT16_SHAPE = _BYTE_SHAPE._replace(is_int16=True)
