@@ -9,7 +9,7 @@ spans' norms together are within that limit, so that its products need only one 
 A code is within +-MAX_INT16_CODE, so the sum of two fits an int16, as `integer_microkernel` needs.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from llvmlite import ir
@@ -130,14 +130,19 @@ def _build_headers(builder: Any, scales: Vector, totals: Vector) -> Vector:
     return emit_shuffle(builder, scales, totals, lanes)
 
 
+class _Operands(NamedTuple):
+    source: Matrix
+    subtrahend: Matrix
+    factors: Matrix
+    target: Matrix
+
+
 @compile_inline
-def _stage_span(
-    operands: tuple[Matrix, Matrix, Matrix, Matrix], row: int, start: int, span: int, staging: int
-) -> tuple[Vector, Vector]:
-    """Stage a span of the depth block at start. Return partial sums of squares and largest magnitudes."""
-    (source, subtrahend, factors, target), span_start = operands, start + span * SPAN_DEPTH
+def _stage_span(block: _Operands, row: int, span: int, staging: int) -> tuple[Vector, Vector]:
+    """Stage a span of a depth block. Return partial sums of its squares, and its largest magnitudes."""
+    source, subtrahend, factors, target = block
     squares = magnitudes = broadcast_scalar(0.0)
-    for column in range(span_start, min(span_start + SPAN_DEPTH, source.column_count), GROUP_SIZE):
+    for column in range(span * SPAN_DEPTH, min((span + 1) * SPAN_DEPTH, source.column_count), GROUP_SIZE):
         group = load_group(source, row, column)
         if subtrahend.address:
             group = subtract_groups(group, load_group(subtrahend, row, column))
@@ -145,7 +150,7 @@ def _stage_span(
         prefetch_wide(source, row + 2, column)
         for offset in (0, VECTOR_BYTES):
             memory.prefetch_line(target.address + row * target.row_stride + 2 * column + offset)
-        store_group(staging + VECTOR_BYTES + (column - start) * FLOAT32_BYTES, group)
+        store_group(staging + VECTOR_BYTES + column * FLOAT32_BYTES, group)
         first, second, third, fourth = group
         low_squares = multiply_add(first, first, second * second)
         squares += multiply_add(third, third, multiply_add(fourth, fourth, low_squares))
@@ -156,23 +161,15 @@ def _stage_span(
 
 
 @compile_inline
-def _stage_block(
-    operands: tuple[Matrix, Matrix, Matrix, Matrix], is_left: bool, row: int, start: int, staging: int
-) -> None:
+def _stage_block(block: _Operands, is_left: bool, row: int, staging: int) -> None:
     """Stage the values of one depth block, and its spans' scales."""
-    first, second = (
-        _stage_span(operands, row, start, 0, staging),
-        _stage_span(operands, row, start, 1, staging),
-    )
-    third, fourth = (
-        _stage_span(operands, row, start, 2, staging),
-        _stage_span(operands, row, start, 3, staging),
-    )
+    first, second = _stage_span(block, row, 0, staging), _stage_span(block, row, 1, staging)
+    third, fourth = _stage_span(block, row, 2, staging), _stage_span(block, row, 3, staging)
     norms = compute_square_root(_sum_each_span(first[0], second[0], third[0], fourth[0])) + _MIN_NORM
     magnitudes = _maximize_each_span(first[1], second[1], third[1], fourth[1])
     # A value that is not finite makes a scale so, and with it every output.
     scales = select_maximum(norms * (1 / _MAX_NORM), magnitudes * (1 / MAX_INT16_CODE))
-    if operands[3].element_type == ElementType.INT15:
+    if block.target.element_type == ElementType.INT15:
         scales = select_maximum(_sum_spans(norms) * (1 / _MAX_NORM), _maximize_spans(scales))
     elif not is_left:
         scales = select_maximum(_sum_spans(scales) * (1 / SPAN_COUNT), _maximize_spans(scales))
@@ -197,8 +194,8 @@ def _encode_span(staging: int, span: int, value_count: int, address: int) -> Vec
 
 
 @compile_inline
-def _encode_block(staging: int, target: Matrix, row: int, start: int) -> None:
-    count, address = target.column_count - start, get_address(target, row, start)
+def _encode_block(staging: int, target: Matrix, row: int, headers_address: int) -> None:
+    count, address = target.column_count, get_address(target, row, 0)
     totals = _total_each_span(
         _encode_span(staging, 0, count, address),
         _encode_span(staging, 1, count, address),
@@ -208,7 +205,35 @@ def _encode_block(staging: int, target: Matrix, row: int, start: int) -> None:
     if target.element_type == ElementType.INT15:
         totals = _total_spans(totals)
     headers = _build_headers(memory.load_full_vector(staging), totals)
-    memory.store_float32(get_scale_address(target, row, start), 2 * SPAN_COUNT, headers)
+    memory.store_float32(headers_address, 2 * SPAN_COUNT, headers)
+
+
+@compile_inline
+def _select_columns(matrix: Matrix, start: int, count: int) -> Matrix:
+    """Like `slice_columns`, but count is exact, and an absent matrix stays absent."""
+    address = get_address(matrix, 0, start) if matrix.address else 0
+    return Matrix(address, matrix.row_stride, matrix.row_count, count, matrix.element_type)
+
+
+@compile_inline
+def _quantize_strip(
+    operands: _Operands, is_left: bool, first_row: int, start: int, count: int, workspace: int
+) -> None:
+    """Round count columns from start. Staging all rows first hides the latency of computing their scales."""
+    source, subtrahend, factors, target = operands
+    block = _Operands(
+        _select_columns(source, start, count),
+        _select_columns(subtrahend, start, count),
+        _select_columns(factors, start, count),
+        _select_columns(target, start, count),
+    )
+    rows = range(first_row, min(first_row + _STRIP_HEIGHT, source.row_count))
+    for row in rows:
+        memory.prefetch_line(get_scale_address(target, row, start))
+        _stage_block(block, is_left, row, workspace + (row - first_row) * _STAGING_STRIDE)
+    for row in rows:
+        staging = workspace + (row - first_row) * _STAGING_STRIDE
+        _encode_block(staging, block.target, row, get_scale_address(target, row, start))
 
 
 @compile_kernel
@@ -219,13 +244,10 @@ def quantize_rows(
 
     subtrahend is optional, and factors has one row.
     """
-    # All rows of a strip are staged before any is rounded, which hides the latency of computing the scales.
-    for first_row in range(0, source.row_count, _STRIP_HEIGHT):
-        rows = range(first_row, min(first_row + _STRIP_HEIGHT, source.row_count))
+    operands = _Operands(source, subtrahend, factors, target)
+    for row in range(0, source.row_count, _STRIP_HEIGHT):
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            for row in rows:
-                staging = workspace + (row - first_row) * _STAGING_STRIDE
-                memory.prefetch_line(get_scale_address(target, row, start))
-                _stage_block((source, subtrahend, factors, target), is_left, row, start, staging)
-            for row in rows:
-                _encode_block(workspace + (row - first_row) * _STAGING_STRIDE, target, row, start)
+            if start + DEPTH_BLOCK_SIZE <= source.column_count:  # The constant removes each load's branch.
+                _quantize_strip(operands, is_left, row, start, DEPTH_BLOCK_SIZE, workspace)
+            else:
+                _quantize_strip(operands, is_left, row, start, source.column_count - start, workspace)
