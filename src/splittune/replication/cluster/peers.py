@@ -13,6 +13,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.links import LinkMonitor
+from splittune.replication.cluster.pings import PING_QUERY, PingMonitor
 from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.peer_messages import (
@@ -82,6 +83,7 @@ class Peers:
         self.links = LinkMonitor(
             settings.lag_timeout_seconds / 3
         )  # It ends before a round counts as stalled.
+        self.pings = PingMonitor(info, self.send_message)
         self._network = network
         self._info = info
         self._settings = settings
@@ -282,5 +284,9 @@ class Peers:
                 self.links.record_reply(message.sender)
             case Replacement():
                 self._view.observe_successor(message.successor)
+            case Reply():
+                self.pings.record_reply(message.request_id)
+            case Request() if message.query == PING_QUERY:
+                self.send_message([message.reply_address], Reply(message.request_id, is_found=False))
             case Request() if not self._requests.full():
                 self._requests.put_nowait(message)

@@ -8,9 +8,11 @@ import contextlib
 from collections.abc import Iterator
 from contextvars import ContextVar
 
+from splittune.common.concurrency import get_time
 from splittune.replication.context import MemberContext
-from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.interface import MemberInfo, PoolUnavailableError
 
+_PING_ATTEMPT_COUNT = 4
 _is_from_survivor = ContextVar("is_from_survivor", default=False)
 
 
@@ -25,30 +27,32 @@ def select_survivor_reads(is_from_survivor: bool) -> Iterator[None]:
 
 
 async def wait_for_read_quorum(context: MemberContext) -> None:
-    """Raise PoolUnavailableError unless this server hears half of the members within the peer timeout."""
-
-    def count_members() -> tuple[int, int]:
-        record = context.view.record  # A restored or recovered one has only holders.
-        member_ids = {server.member_id for server in record.members or record.holders}
-        return len(member_ids & {context.info.member_id, *context.peers.get_heartbeats()}), len(member_ids)
-
-    def has_quorum() -> bool:
-        reachable_count, member_count = count_members()
-        return 2 * reachable_count >= member_count
-
+    """Raise PoolUnavailableError unless half of the members answer a new ping within the peer timeout."""
     if context.peers.is_pool_replaced:
         raise PoolUnavailableError(
             f"most members of history_id={context.view.record.lineage_id} now run another history, as after "
             "a restore or a recovery; stop this server"
         )
-    if _is_from_survivor.get() or has_quorum():
-        return
-    if not await context.peers.membership_signal.wait_until(
-        has_quorum, context.settings.peer_timeout_seconds
-    ):
-        reachable_count, member_count = count_members()
-        raise PoolUnavailableError(
-            f"this server reaches {reachable_count} of {member_count=}, and a read needs half. If the others "
-            "are down and no restore or recovery has replaced this pool, `backup`, `export`, `verify` and "
-            "`status --device` can read with --from-survivor"
+    peers, timeout_seconds = context.peers, context.settings.peer_timeout_seconds
+    min_number, deadline = peers.pings.ping_count + 1, get_time() + timeout_seconds
+    while not _is_from_survivor.get():
+        record = context.view.record  # A restored or recovered one has only holders.
+        member_ids = {server.member_id for server in record.members or record.holders}
+        reachable_count = len(
+            member_ids & {context.info.member_id, *peers.pings.get_answering_ids(min_number)}
         )
+        if 2 * reachable_count >= len(member_ids):
+            return
+        if get_time() >= deadline:
+            raise PoolUnavailableError(
+                f"this server reaches {reachable_count} of member_count={len(member_ids)}, and a read needs "
+                "half. If the others are down and no restore or recovery has replaced this pool, `backup`, "
+                "`export`, `verify` and `status --device` can read with --from-survivor"
+            )
+        await peers.pings.wait_for_answer(
+            _iterate_heard_peers(context, member_ids), min_number, timeout_seconds / _PING_ATTEMPT_COUNT
+        )
+
+
+def _iterate_heard_peers(context: MemberContext, member_ids: set[str]) -> Iterator[MemberInfo]:
+    yield from (peer.info for key, peer in context.peers.get_heartbeats().items() if key in member_ids)
