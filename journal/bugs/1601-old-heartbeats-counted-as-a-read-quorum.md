@@ -1,11 +1,14 @@
-# Old heartbeats counted as a read quorum
+# A server without a quorum answered reads
 
 **Symptom.** In one full test run, `backup` succeeded from the only running server of three, without `--from-survivor`.
 
-**Cause.** The [quorum](1361-a-forgotten-server-answered-reads.md) counted each member whose heartbeat had *arrived* within the peer timeout. That is a lease, and a weak one: a
+**First cause.** The [quorum](1361-a-forgotten-server-answered-reads.md) counted each member whose heartbeat had *arrived* within the peer timeout. That is a lease, and a weak one: a
 paused server reads its buffered heartbeats when it resumes. In the simulation, a server answered 60 s after its peers had lost power, which is enough for a restore elsewhere.
 
-**Fix.** A read needs answers from half of the members to a ping that was sent after the read began. A ping is a request for the manifest of version 0, which the receiver answers
+**Second cause.** The test failed again with that fixed. The survivor had noticed one death before the other, and had started an epoch with the second dead server. That epoch never
+committed, but it had two members, and the survivor was half of them. This is probably what happened in the first failure too.
+
+**Fix.** Unless all members answer, a read also needs half of the members of the last commit. Only answers count, to a ping that was sent after the read began. A ping is a request for the manifest of version 0, which the receiver answers
 without its request queue or its disk. Concurrent reads share a ping, and a server sends at most 50 a second.
 
 | Option | Outcome |

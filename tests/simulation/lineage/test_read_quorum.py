@@ -46,3 +46,22 @@ def test_concurrent_reads_share_their_pings_and_need_no_paused_member():
         assert simulation.loop.time() - start_time < simulation.settings.peer_timeout_seconds / 2
 
     simulation.run(read_concurrently)
+
+
+def test_epoch_with_a_dead_member_does_not_lower_the_quorum():
+    simulation = Simulation(3, min_copies=2)
+
+    async def read_from_survivor():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        simulation.stop_clients()
+        await asyncio.sleep(2)
+        simulation.cut_power(["s2"])  # Its failure takes a peer timeout to show.
+        simulation.kill_process("s1")
+        await asyncio.sleep(10)
+        assert [member.member_id for member in simulation.record.members] == ["s0", "s2"]
+        survivor = simulation.processes["s0"]
+        with pytest.raises(PoolUnavailableError, match="reaches 1 of member_count=3"):
+            await survivor.create_task(survivor.member.wait_until_current())
+
+    simulation.run(read_from_survivor)

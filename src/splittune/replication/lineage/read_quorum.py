@@ -36,21 +36,29 @@ async def wait_for_read_quorum(context: MemberContext) -> None:
     peers, timeout_seconds = context.peers, context.settings.peer_timeout_seconds
     min_number, deadline = peers.pings.ping_count + 1, get_time() + timeout_seconds
     while not _is_from_survivor.get():
-        record = context.view.record  # A restored or recovered one has only holders.
-        member_ids = {server.member_id for server in record.members or record.holders}
-        reachable_count = len(
-            member_ids & {context.info.member_id, *peers.pings.get_answering_ids(min_number)}
-        )
-        if 2 * reachable_count >= len(member_ids):
+        record = context.view.record
+        answering_ids = {context.info.member_id, *peers.pings.get_answering_ids(min_number)}
+        member_ids = {member.member_id for member in record.members}  # None after a restore or a recovery.
+        holder_ids = {holder.member_id for holder in record.holders}
+        if member_ids and member_ids <= answering_ids:
+            return
+        # A survivor can start an epoch with a dead peer, so the members of the last commit count too.
+        unreached_groups = [
+            ids for ids in (holder_ids, member_ids) if 2 * len(ids & answering_ids) < len(ids)
+        ]
+        if not unreached_groups:
             return
         if get_time() >= deadline:
+            reachable_count, member_count = len(unreached_groups[0] & answering_ids), len(unreached_groups[0])
             raise PoolUnavailableError(
-                f"this server reaches {reachable_count} of member_count={len(member_ids)}, and a read needs "
+                f"this server reaches {reachable_count} of {member_count=}, and a read needs "
                 "half. If the others are down and no restore or recovery has replaced this pool, `backup`, "
                 "`export`, `verify` and `status --device` can read with --from-survivor"
             )
         await peers.pings.wait_for_answer(
-            _iterate_heard_peers(context, member_ids), min_number, timeout_seconds / _PING_ATTEMPT_COUNT
+            _iterate_heard_peers(context, member_ids | holder_ids),
+            min_number,
+            timeout_seconds / _PING_ATTEMPT_COUNT,
         )
 
 
