@@ -18,9 +18,10 @@ without its request queue or its disk. Concurrent reads share a ping, and a serv
 | Wait for the next commit | It adds a round to each predicted token, and a pool that cannot commit must still be backed up. |
 | A ping after the read began (chosen) | One round trip. |
 
-**Cost.** One round trip between servers for each read, and up to 20 ms of waiting for the shared ping. Steps send none, unless they are to be rejected.
+**Cost.** One round trip between servers for each read, and under load up to 20 ms of waiting for the shared ping. Steps send none, unless they are to be rejected.
 
-**Tests.** `tests/simulation/lineage/test_read_quorum.py`.
+**Tests.** `tests/simulation/lineage/test_read_quorum.py`. The simulated network delivers pings at once, unless the link is cut. With random delays they changed every seed's schedule. About 750 simulated tests then
+still passed, but one that expects a demotion within ten rounds did not.
 
 ## The warning about etcd's alarm
 

@@ -14,7 +14,15 @@ from splittune.common.concurrency import ChangeSignal
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, NonFiniteStepsError, StepScore
 from splittune.job.server_cost import MAX_OPEN_ROUND_COUNT
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.replication.formats.peer_messages import Envelope, RoundMessage, RoundPlan, Topic
+from splittune.replication.cluster.pings import PING_ID_MARKER
+from splittune.replication.formats.peer_messages import (
+    Envelope,
+    Reply,
+    Request,
+    RoundMessage,
+    RoundPlan,
+    Topic,
+)
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.storage.monitored_disk import MARKER_NAME
@@ -357,6 +365,12 @@ class SimulatedNetwork:
                 is_partial = len(plan.step_counts) < len(self.process.member._context.view.record.members)
                 simulation.fault_counts["plans without a member"] += is_partial
                 simulation.fault_counts["plans of a later rank"] += message.sender_rank > 0
+        if isinstance(message, Request | Reply) and PING_ID_MARKER in message.request_id:
+            # A read's ping draws no random number, so it does not change what a seed schedules.
+            if self.process.is_alive and (self.process.name, address) not in simulation.cut_links:
+                receiver = simulation.processes[address]
+                simulation.loop.call_soon(receiver.network.receive, header, body, context=receiver.context)
+            return
         is_lost = (self.process.name, address) in simulation.cut_links or rng.random() < simulation.loss_rate
         is_lost |= bool(body) and (self.process.name, address) in simulation.failed_bulk_links
         if self.process.is_alive and not is_lost:

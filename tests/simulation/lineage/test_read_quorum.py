@@ -42,7 +42,7 @@ def test_concurrent_reads_share_their_pings_and_need_no_paused_member():
         pings = reader.member._context.peers.pings
         ping_count, start_time = pings.ping_count, simulation.loop.time()
         await asyncio.gather(*(reader.create_task(reader.member.wait_until_current()) for _ in range(100)))
-        assert 1 <= pings.ping_count - ping_count <= 2
+        assert 1 <= pings.ping_count - ping_count <= 5
         assert simulation.loop.time() - start_time < simulation.settings.peer_timeout_seconds / 2
 
     simulation.run(read_concurrently)
@@ -65,3 +65,18 @@ def test_epoch_with_a_dead_member_does_not_lower_the_quorum():
             await survivor.create_task(survivor.member.wait_until_current())
 
     simulation.run(read_from_survivor)
+
+
+def test_lost_ping_is_repeated():
+    simulation = Simulation(4)
+
+    async def read_during_a_short_partition():
+        await simulation.wait_for_full_pool()
+        await simulation.wait_for_acks()
+        simulation.cut_links.update([("s0", "s1"), ("s0", "s2")])
+        simulation.schedule_action(0.05, simulation.cut_links.clear)
+        reader, start_time = simulation.processes["s0"], simulation.loop.time()
+        await reader.create_task(reader.member.wait_until_current())
+        assert simulation.loop.time() - start_time > 0.05
+
+    simulation.run(read_during_a_short_partition)

@@ -80,10 +80,10 @@ class Peers:
     ) -> None:
         # Notified at once of changes that can end an epoch. Others take effect with the periodic checks.
         self.membership_signal = ChangeSignal()
+        self.pings = PingMonitor(info, self.send_message)
         self.links = LinkMonitor(
             settings.lag_timeout_seconds / 3
         )  # It ends before a round counts as stalled.
-        self.pings = PingMonitor(info, self.send_message)
         self._network = network
         self._info = info
         self._settings = settings
