@@ -3,7 +3,7 @@
 **Problem.** What grows with the number of devices or sites? The targets are no eviction, no stall of the event loop over 0.1 s, a status within 1 s, and a bounded number of series.
 
 **Method.** `benchmarks/operations/many_devices.py`: three real servers on 4 cores in all, with the tests' tiny job. A signal handler sampled the stack during each stall. Other programs kept the
-machine's load average near 100 on 32 cores, which doubles CPU times and adds waits. Each figure is one run.
+machine's load average near 100 on 32 cores, which doubles CPU times and adds waits. Each figure is one run. The pool's devices had no enrollments.
 
 | What grew | Before, ms | Change | After, ms |
 |---|---|---|---|
@@ -11,6 +11,7 @@ machine's load average near 100 on 32 cores, which doubles CPU times and adds wa
 | Importing the ledger, on a joining or restarted server | 540 to 720 | 16,384 rows for each iteration of the loop, into a table that replaces the old one at the end | No stall; about 950 in all |
 | Replaying rounds after that | Over 100 | One round for each iteration | No stall |
 | Exporting the ledger, for each snapshot, and again to estimate its size | 55 | It is copied in parts of 4 MiB, and the estimate copies nothing | No stall; once 60 |
+| Exporting; importing a million enrollments, timed alone | 280; 770 | Their rows lie in fixed chunks, which an export references and an import reads one at a time | 0; at most 58 at once, when their dict grows |
 | Adding a round of 50; 1,000; 12,000 steps to the statistics | 6.4; 7.3; 12.6, with 4,096 sites | Only the rows of the round's sites are updated | 2.5; 4.6; 13.1, with 5,000 |
 | A status | 950 to 1,390 | The sites' fields are converted by column, and distributions are kept for the 512 busiest sites. The limit of 512 on each server did not bound their union. | 310 to 700 |
 | The dashboard | Two tables with a row for each site | 100 rows and a filter | |

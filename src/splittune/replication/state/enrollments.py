@@ -3,8 +3,9 @@
 A device that has only used a credential file has no row, unless an operator's command has named it.
 """
 
+import itertools
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from splittune.common.buffers import Buffer
 from splittune.protocol.enrollment import (
     SECRET_HASH_SIZE_BYTES,
     AddEnrollmentToken,
@@ -26,10 +28,13 @@ from splittune.protocol.enrollment import (
 )
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import RejectionCause
+from splittune.replication.state.encoded_pieces import append_binary
 
 _NO_SECRET_HASH = bytes(SECRET_HASH_SIZE_BYTES)
 _NO_INDEX = -1
 _ROW = struct.Struct(f"<QQQQii{SECRET_HASH_SIZE_BYTES}s")
+_CHUNK_ROW_COUNT = 4096
+_CHUNK_BYTES = _CHUNK_ROW_COUNT * _ROW.size
 _VERSION_WORDS = slice(1, 3)
 _GENERATION_AND_SITE = struct.Struct("<24xQi")
 
@@ -51,33 +56,45 @@ class _Row(NamedTuple):
 class _State(msgspec.Struct, array_like=True):
     tokens: list[EnrollmentToken] = []
     sites: list[str] = []
-    rows: bytes = b""
+    rows: memoryview = memoryview(b"")
 
 
 class Enrollments:
     def __init__(self, has_steps: Callable[[int], bool], state: bytes = b"") -> None:
         """has_steps takes a device key. state is a result of `export_state`."""
-        decoded = msgspec.msgpack.decode(state, type=_State) if state else _State()
-        self.tokens = decoded.tokens
         self._has_steps = has_steps
-        self._sites = decoded.sites
+        for _ in self.iterate_import(state):
+            pass
+
+    def iterate_import(self, state: Buffer) -> Iterator[None]:
+        """Replace the contents, with pauses in a large table, during which they are incomplete."""
+        decoded = msgspec.msgpack.decode(state, type=_State) if state else _State()
+        self.tokens, self._sites = decoded.tokens, decoded.sites
         self._token_indexes = {token.token_id: index for index, token in enumerate(self.tokens)}
         self._site_indexes = {site: index for index, site in enumerate(self._sites)}
-        device_keys = np.frombuffer(decoded.rows, "<u8")[:: _ROW.size // 8].tolist()
-        rows = np.frombuffer(decoded.rows, f"V{_ROW.size}").tolist()
-        self._rows: dict[int, bytes] = dict(zip(device_keys, rows, strict=True))  # The collector skips it.
-        entries = [*rows, *map(msgspec.msgpack.encode, [*self.tokens, *self._sites])]
+        self._row_indexes: dict[int, int] = {}  # By device key. The collector skips it.
+        self._chunks: list[bytearray] = []  # The rows, in the order of their insertion.
+        entries = map(msgspec.msgpack.encode, [*self.tokens, *self._sites])
         self._checksum_total = sum(map(xxhash.xxh3_64_intdigest, entries))
+        for offset in range(0, len(decoded.rows), _CHUNK_BYTES):
+            if offset:
+                yield
+            content = decoded.rows[offset : offset + _CHUNK_BYTES]
+            device_keys = np.frombuffer(content, "<u8")[:: _ROW.size // 8].tolist()
+            self._row_indexes.update(zip(device_keys, itertools.count(len(self._row_indexes))))
+            self._chunks.append(bytearray(content).ljust(_CHUNK_BYTES, b"\0"))
+            rows = np.frombuffer(content, f"V{_ROW.size}").tolist()
+            self._checksum_total += sum(map(xxhash.xxh3_64_intdigest, rows))
 
     def has_device(self, device_key: int) -> bool:
-        return device_key in self._rows
+        return device_key in self._row_indexes
 
     def get_token(self, token_id: str) -> EnrollmentToken | None:
         return None if (index := self._token_indexes.get(token_id)) is None else self.tokens[index]
 
     def get_generation_and_site(self, device_key: int) -> tuple[int, str | None]:
         """Return the lowest valid generation, and the site that overrides the credential's."""
-        if (row := self._rows.get(device_key)) is None:
+        if (row := self._find_row_bytes(device_key)) is None:
             return 0, None
         generation, site_index = _GENERATION_AND_SITE.unpack_from(row)
         return generation, None if site_index == _NO_INDEX else self._sites[site_index]
@@ -113,7 +130,7 @@ class Enrollments:
             case RevokeEnrollmentToken(token_id) if token := self.get_token(token_id):
                 self._store_token(replace(token, is_revoked=True))
                 index = self._token_indexes[token_id]
-                for row in list(map(self._get_row, self._rows)) if command.resets_devices else ():
+                for row in list(map(self._get_row, self._row_indexes)) if command.resets_devices else ():
                     if row.token_index == index:
                         self._reset_device(row, command.min_generation, version)
             case ReserveDevices(device_ids):
@@ -152,16 +169,24 @@ class Enrollments:
 
     def export_state(self, *, is_for_successor: bool = False) -> bytes:
         """Empty if nothing is stored. A successor job counts its versions from 0 again."""
-        rows = b"".join(self._rows.values())
+        state = bytearray().join(self.list_state_buffers())
         if is_for_successor:
-            words = np.frombuffer(rows, "<u8").reshape(-1, _ROW.size // 8).copy()
-            words[:, _VERSION_WORDS] = 0
-            rows = words.tobytes()
-        return msgspec.msgpack.encode(_State(self.tokens, self._sites, rows)) if rows or self.tokens else b""
+            words = np.frombuffer(state, "<u8", offset=len(state) - len(self._row_indexes) * _ROW.size)
+            words.reshape(-1, _ROW.size // 8)[:, _VERSION_WORDS] = 0
+        return bytes(state)
+
+    def list_state_buffers(self) -> list[Buffer]:
+        """Return `export_state` in pieces. They are valid until the next command."""
+        if not (self._row_indexes or self.tokens):
+            return []
+        size_bytes = len(self._row_indexes) * _ROW.size
+        rows = [memoryview(chunk)[: size_bytes - i * _CHUNK_BYTES] for i, chunk in enumerate(self._chunks)]
+        return append_binary(msgspec.msgpack.encode(_State(self.tokens, self._sites)), rows)
 
     def compute_digest(self) -> bytes:
         """Empty if nothing is stored, so the digests of releases before 0.4.0 hold."""
-        return (self._checksum_total % 2**64).to_bytes(8, "little") if self._rows or self.tokens else b""
+        is_empty = not (self._row_indexes or self.tokens)
+        return b"" if is_empty else (self._checksum_total % 2**64).to_bytes(8, "little")
 
     def _is_in_effect(self, command: ReserveDevices | MoveDevices | ResetDevices, row: _Row) -> bool:
         if isinstance(command, MoveDevices):
@@ -183,8 +208,14 @@ class Enrollments:
         generation = max(row.generation + 1, min_generation)
         self._store_row(_Row(row.device_key, version, row.move_version, generation, row.site_index))
 
+    def _find_row_bytes(self, device_key: int) -> memoryview | None:
+        if (index := self._row_indexes.get(device_key)) is None:
+            return None
+        chunk_index, offset = divmod(index * _ROW.size, _CHUNK_BYTES)
+        return memoryview(self._chunks[chunk_index])[offset : offset + _ROW.size]
+
     def _get_row(self, device_key: int) -> _Row:
-        content = self._rows.get(device_key)
+        content = self._find_row_bytes(device_key)
         return _Row(device_key) if content is None else _Row(*_ROW.unpack(content))
 
     def _list_rows(self, device_ids: list[str]) -> list[_Row]:
@@ -192,8 +223,12 @@ class Enrollments:
 
     def _store_row(self, row: _Row) -> None:
         content = _ROW.pack(*row)
-        self._update_checksum(self._rows.get(row.device_key), content)
-        self._rows[row.device_key] = content
+        self._update_checksum(self._find_row_bytes(row.device_key), content)
+        index = self._row_indexes.setdefault(row.device_key, len(self._row_indexes))
+        chunk_index, offset = divmod(index * _ROW.size, _CHUNK_BYTES)
+        if chunk_index == len(self._chunks):
+            self._chunks.append(bytearray(_CHUNK_BYTES))
+        self._chunks[chunk_index][offset : offset + _ROW.size] = content
 
     def _store_token(self, token: EnrollmentToken) -> None:
         previous, encode = self.get_token(token.token_id), msgspec.msgpack.encode
@@ -208,6 +243,6 @@ class Enrollments:
             self._update_checksum(None, msgspec.msgpack.encode(site))
         return self._site_indexes[site]
 
-    def _update_checksum(self, previous: bytes | None, content: bytes) -> None:
+    def _update_checksum(self, previous: Buffer | None, content: bytes) -> None:
         self._checksum_total += xxhash.xxh3_64_intdigest(content)
         self._checksum_total -= 0 if previous is None else xxhash.xxh3_64_intdigest(previous)

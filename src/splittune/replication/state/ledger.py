@@ -25,6 +25,7 @@ from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.history_files import compute_key_offsets
 from splittune.replication.state.branch_tags import BranchTags
 from splittune.replication.state.control_state import ControlState
+from splittune.replication.state.encoded_pieces import append_binary, insert_binary
 from splittune.replication.state.enrollments import Enrollments
 from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
@@ -35,7 +36,6 @@ _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
 )
 _IMPORTED_SESSION_COUNT = 16_384  # Between two pauses of `iterate_import`.
-_EMPTY_BINARY, _BINARY_32_PREFIX = b"\xc4\x00", b"\xc6"  # Of MessagePack.
 _SEQUENCE_OFFSET = dict(STEP_RECORD_DTYPE.fields or ())["sequence"][1]
 
 
@@ -68,7 +68,7 @@ class _State(msgspec.Struct, array_like=True):
     statistics: bytes = b""  # Absent in release 0.1.0.
     branch_tags: bytes = b""  # This and the following are absent before release 0.4.0.
     last_steps: bytes = b""  # Sessions have neither keys nor tags.
-    enrollments: bytes = b""
+    enrollments: memoryview = memoryview(b"")
 
 
 class Ledger:
@@ -257,19 +257,13 @@ class Ledger:
         """Return `export_state` in pieces. They are valid until the next change of the ledger."""
         self.update_statistics()
         summary = msgspec.structs.replace(self._summary, encoded_control=self._control.encode_control())
-        sessions = self._sessions.get_bytes()
-        is_large = len(sessions) >= 1 << 16  # MessagePack then has a length of 32 bits.
-        state = _State(summary, sessions[:0] if is_large else sessions)
+        state = _State(summary, memoryview(b""))
         state.branch_tags, state.last_steps = self._branch_tags.content, self.last_steps.encode()
-        state.enrollments = self.enrollments.export_state()
         with isolate_failure("exporting the training statistics"):
             state.statistics = self.statistics.export_state()
-        encoded = msgspec.msgpack.encode(state)
-        if not is_large:
-            return [encoded]
-        offset = encoded.index(_EMPTY_BINARY, 1 + len(msgspec.msgpack.encode(summary)))
-        head = encoded[:offset] + _BINARY_32_PREFIX + len(sessions).to_bytes(4, "big")
-        return [head, sessions, encoded[offset + len(_EMPTY_BINARY) :]]
+        head, *pieces = append_binary(msgspec.msgpack.encode(state), self.enrollments.list_state_buffers())
+        sessions_offset = 1 + len(msgspec.msgpack.encode(summary))  # After the array's first byte.
+        return [*insert_binary(bytes(head), sessions_offset, [self._sessions.get_bytes()]), *pieces]
 
     def import_state(self, state: Buffer) -> None:
         """Replace the contents with the result of export_state."""
@@ -284,13 +278,15 @@ class Ledger:
             if start:
                 yield
             table.store_sessions(sessions[start : start + _IMPORTED_SESSION_COUNT])
+        enrollments = Enrollments(self._has_steps)
+        yield from enrollments.iterate_import(decoded.enrollments)
         self._summary, self.statistics, self._unobserved_rounds = decoded.summary, TrainingStatistics(), []
         with isolate_failure("importing the training statistics"):
             self.statistics = TrainingStatistics(decoded.statistics)
         self._control, self._summary.encoded_control = ControlState(self._summary.encoded_control), b""
         self._sessions = table
         self._branch_tags = BranchTags(decoded.branch_tags)
-        self.enrollments = Enrollments(self._has_steps, decoded.enrollments)
+        self.enrollments = enrollments
         self.last_steps = (
             StoredSteps.decode(decoded.last_steps) if decoded.last_steps else _find_last_steps(sessions)
         )

@@ -37,7 +37,8 @@ async def _join_buffers(buffers: Sequence[Buffer]) -> Buffer:
             chunk = memoryview(buffer)[start : start + _COPIED_BYTES]
             result[offset : offset + len(chunk)] = chunk
             offset += len(chunk)
-            await asyncio.sleep(0)
+            if offset // _COPIED_BYTES > (offset - len(chunk)) // _COPIED_BYTES:
+                await asyncio.sleep(0)
     return result
 
 
