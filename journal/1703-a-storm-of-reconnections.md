@@ -18,4 +18,4 @@ The remaining refusals are probably those of the front end, which relays 500 req
 
 If every new device also calls `begin` and never uploads, the unused grants count as a backlog, and connected devices are refused too: 56% were on time with 6 servers.
 
-**Not changed.** A device requests the job once more after its first ack. The front end answers that without the relay, and these requests share the same check of the ledger.
+**The server list.** Every device also requested the job after its first ack, because it did not know the hash of its saved list. It now computes that hash, and asks only if a grant's differs. That was not timed.

@@ -5,6 +5,7 @@ import pytest
 from splittune.device import Device, FrontRuntime, StepStatus
 from splittune.emulation.fleet.load_generator import _PrecomputedState, precompute_payloads
 from splittune.protocol.messages import Refusal, RefusalCause
+from splittune.protocol.server_list import hash_server_urls
 from tests.device.conftest import NOTES
 from tests.device.fake_pool import FakePool, drop_request, refuse_request
 from tests.support.jobs import copy_tiny_job
@@ -92,3 +93,11 @@ def test_device_leaves_a_server_that_is_overloaded_with_reads(pool, open_device,
         device.complete("pallet", max_token_count=1)
 
     assert [url for url, name in pool.requests if name == refused_name] == pool.urls
+
+
+def test_device_with_the_current_list_does_not_request_it_after_its_first_ack(pool, open_device):
+    pool.server_list_hash = hash_server_urls(pool.urls)
+    for _ in range(2):  # The second start loads the saved list.
+        with open_device() as device:
+            device.train(1)
+        assert pool.requests[-1][1] == "submit"

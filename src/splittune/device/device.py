@@ -411,6 +411,9 @@ class Device:
     def _refresh_server_list(self) -> None:
         """Fetch and save the pool's URLs if a grant announced a change. A failure waits for the next ack."""
         with self._lock, contextlib.suppress(SplittuneError, OSError):
+            announced_hash = self._client.connection.servers.announced_hash
+            if self._server_list_hash == 0 and self._client.server_list_hash == announced_hash:
+                self._server_list_hash = announced_hash  # The list from the device's start is current.
             if self._is_closed or self._client.server_list_hash == self._server_list_hash:
                 return
             job = self._client.get_job()

@@ -3,7 +3,8 @@
 import math
 import random
 import time
-from collections.abc import Iterable, Sequence
+import zlib
+from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from splittune.common.errors import InvalidInputError
@@ -23,6 +24,11 @@ def normalize_url(url: str) -> str:
     raise InvalidInputError(f"url={url!r} must have the form https://HOST:PORT")
 
 
+def hash_server_urls(urls: Sequence[str]) -> int:
+    """Return `Grant.server_list_hash` for `JobDescription.server_urls`."""
+    return zlib.crc32(" ".join(urls).encode())
+
+
 class ServerList:
     """The configured URLs, which stay, and those that the pool last announced."""
 
@@ -30,9 +36,11 @@ class ServerList:
         if not configured_urls:
             raise InvalidInputError("urls must contain at least one server URL")
         self.urls = self._configured_urls = list(dict.fromkeys(map(normalize_url, configured_urls)))
+        self.announced_hash = 0
         self._failure_times: dict[str, float] = {}
 
-    def set_announced_urls(self, urls: Iterable[str]) -> None:
+    def set_announced_urls(self, urls: Sequence[str]) -> None:
+        self.announced_hash = hash_server_urls(urls)
         self.urls = list(dict.fromkeys([*self._configured_urls, *map(normalize_url, urls)]))
         self._failure_times = {url: value for url, value in self._failure_times.items() if url in self.urls}
 

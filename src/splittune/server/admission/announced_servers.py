@@ -1,7 +1,8 @@
 """The list of servers that devices learn. No I/O."""
 
-import zlib
 from collections.abc import Iterable
+
+from splittune.protocol.server_list import hash_server_urls
 
 # Each change makes every device request the list. That must not add to the load of a failover or a restart.
 _RETENTION_SECONDS = 60.0
@@ -21,4 +22,4 @@ class AnnouncedServers:
             url: time for url, time in times.items() if now - time < _RETENTION_SECONDS
         }
         self.urls = sorted(self._last_member_times)
-        self.list_hash = zlib.crc32(" ".join(self.urls).encode())
+        self.list_hash = hash_server_urls(self.urls)
