@@ -146,8 +146,7 @@ public final class Driver {
             AckLog.createRecord(
               Hashes.deriveSeed(manifest.jobId, deviceId, index + 1),
               scalars[index],
-              new byte[0],
-              0
+              new byte[0]
             )
           );
         }
@@ -178,19 +177,13 @@ public final class Driver {
     return Hex.toHexString(Hashes.hashPayload(Message.decodeBytes(Hex.decode(encodedPayload))));
   }
 
-  /** Returns the segment key, and the masked key at offset from it. */
-  public static String[] deriveKeys(
-    String text,
-    String id,
-    int occurrence,
-    int segmentIndex,
-    long offset,
-    String secret,
-    long seed
-  ) {
-    long key = new Note(id, text, occurrence, 0).deriveSegmentKey(segmentIndex);
-    byte[] masked = Hashes.maskNoteKeys(Bytes.encodeLongs(key + offset), Hex.decode(secret), seed);
-    return new String[] { Long.toUnsignedString(key), Hex.toHexString(masked) };
+  public static String deriveSegmentKey(String text, String id, int segmentIndex) {
+    return Long.toUnsignedString(Hashes.deriveSegmentKey(Hashes.deriveTextKey(text, id), segmentIndex));
+  }
+
+  public static String maskNoteKey(String key, String secret, long seed) {
+    byte[] keys = Bytes.encodeLongs(Long.parseUnsignedLong(key));
+    return Hex.toHexString(Hashes.maskNoteKeys(keys, Hex.decode(secret), seed));
   }
 
   private static Object callMethod(JsonArray call) throws ReflectiveOperationException {

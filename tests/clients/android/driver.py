@@ -6,6 +6,7 @@ import hashlib
 import importlib.util
 import json
 import os
+import resource
 import subprocess
 import sys
 from pathlib import Path
@@ -70,6 +71,10 @@ class Jvm:
     def __exit__(self, *exception):
         with self.process:
             self.process.kill()
+
+    def limit_file_size(self, size_bytes=resource.RLIM_INFINITY):
+        """Make writes past that offset of any file fail, as on a full disk."""
+        resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
 
     def send_call(self, method, *arguments, target=None):
         self.process.stdin.write(json.dumps([target, method, *arguments], default=str).encode() + b"\n")

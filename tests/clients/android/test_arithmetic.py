@@ -176,13 +176,10 @@ def test_golden_payloads_and_keys(jvm):
         assert hash_payload(vector, encoding) == vector["payload_hash"]
     assert hash_payload(float16, "float16", note["note_keys"]) == note["payload_hash"]
     offset = note["generation"] * (note["max_passes_per_note"] + 1) + note["pass_number"]
-    arguments = note["segment_index"], offset, note["note_secret"], VECTORS["steps"][0]["seed"]
-    keys = jvm.call_method("deriveKeys", note["text"], "", note["occurrence"], *arguments)
-    assert keys == [note["segment_key"], note["note_keys"]]
-    assert (
-        jvm.call_method("deriveKeys", note["text"], note["id"], 0, *arguments)[0]
-        == note["identified_segment_key"]
-    )
+    key, seed = str(int(note["segment_key"]) + offset), VECTORS["steps"][0]["seed"]
+    assert jvm.call_method("maskNoteKey", key, note["note_secret"], seed) == note["note_keys"]
+    segment_key = jvm.call_method("deriveSegmentKey", note["text"], note["id"], note["segment_index"])
+    assert segment_key == note["identified_segment_key"]
 
 
 @pytest.mark.parametrize("encoding", [Encoding.FLOAT16, Encoding.INT14_10])

@@ -70,11 +70,13 @@ def test_uploads_equal_those_of_the_python_client(open_device, pool, tmp_path, b
     pool.grant_fields["encodings"] = ("unknown", "float16", encoding)
     notes = ["Bin 4 is empty, größe 箱 <|endoftext|> recount"]
     pool.start_job(job)
-    with Device(pool.urls, pool.credential, tmp_path / "python", notes) as device:
-        device.train(12)
-        expected_payloads, expected_digest = pool.payloads, device.compute_digest()
+    device = open_device()
+    note_ids = device.addNotes(notes)
+    with Device(pool.urls, pool.credential, tmp_path / "python") as python_device:
+        python_device.add_notes(notes, note_ids)
+        python_device.train(12)
+        expected_payloads, expected_digest = pool.payloads, python_device.compute_digest()
     pool.start_job(job)
-    device = open_device(notes=notes)
 
     assert device.train() == 12
     assert pool.payloads == expected_payloads and pool.payloads[0].encoding == encoding
@@ -275,6 +277,42 @@ def test_background_training_follows_permission_notes_and_stop(open_device, pool
     pool.faults["begin"].append(reject_request(RejectionCause.REVOKED))
     device.addNote(NOTES[2])
     assert wait_for_progress(device, state="FAILED")["error"].startswith("revoked")
+
+
+def test_completions_and_close_during_training_lose_no_pass(open_device, pool):
+    for index in range(8):
+        with open_device(notes=NOTES if index == 0 else ()) as device:
+            step_count = len(pool.acks)
+            device.start()
+            while len(pool.acks) == step_count and device.get_progress()["state"] not in ("IDLE", "FAILED"):
+                time.sleep(0.002)
+            pool.predicted_token_ids.extend([70, 71, 0])
+            assert device.complete("pallet ", 32, 600)["text"]
+        with pytest.raises(JavaError, match="the device is closed"):
+            device.complete("pallet", 1, 600)
+    device = open_device()
+    device.train()
+
+    assert count_passes(pool.payloads) == {4: len(NOTES)}
+    assert device.compute_digest() == pool.compute_expected_digest()
+
+
+def test_full_disk_loses_no_ack_and_no_note(pool, tmp_path):
+    with Jvm() as jvm:
+        with jvm.open_device(tmp_path / "device", pool.urls, pool.credential) as device:
+            device.addNotes(NOTES[:12])
+            device.train(2)
+            jvm.limit_file_size(next(tmp_path.glob("device/jobs/*/acks.log")).stat().st_size + 20)
+            for method, arguments in ((device.train, ()), (device.addNote, ["refused"])):
+                with pytest.raises(JavaError, match="File too large"):
+                    method(*arguments)
+            jvm.limit_file_size()
+            device.addNote(NOTES[12])
+        device = jvm.open_device(tmp_path / "device", pool.urls, pool.credential)
+        device.train()
+
+        assert count_passes(pool.payloads) == {4: 13}
+        assert device.compute_digest() == pool.compute_expected_digest()
 
 
 def test_training_returns_when_the_budget_is_spent(open_device, pool):

@@ -55,4 +55,14 @@ def test_enrollment_renewal_and_reset_keep_the_front(jvm, tmp_path):
         credential_option = f"--credential={pool.secrets.operator_credential_path}"
         assert main(["reset-device", "--device-id=SN-1", credential_option, options[-1]]) == 0
         with open_device("device") as device:
+            jvm.call_method("allowAttempts", 1)
+            assert device.train(1) == 0  # Its one attempt was unauthorized, so its next request enrolls.
+            pool.pause_server(0)
+            with pytest.raises(JavaError, match=r"^timeout"):
+                device.synchronize(1.5)
+            pool.resume_server(0)
+            shutil.copytree(tmp_path / "device", tmp_path / "enrolling-again")
+            assert device.compute_digest() == digest
+        with open_device("enrolling-again") as device:
+            device.renewCredential(600)  # It must not discard the secret of the granted enrollment.
             assert device.compute_digest() == digest and device.train(1) == 1

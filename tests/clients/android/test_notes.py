@@ -9,6 +9,11 @@ from tests.device.test_replacement import count_passes
 from tests.support.jobs import copy_tiny_job
 
 NOTES = [f"pallet {index} is damaged" for index in range(12)]
+FILE_NAMES = ("notes.log", "notes.copy.log")
+
+
+def damage_text(content, text):
+    return content.replace(text.encode(), text.upper().encode())
 
 
 def test_store_survives_a_restart(open_device):
@@ -34,7 +39,7 @@ def test_removed_text_leaves_the_disk(open_device, tmp_path):
     device = open_device()
     device.removeNotes([device.addNote("secret text")])
 
-    assert b"secret" not in (tmp_path / "device" / "notes.log").read_bytes()
+    assert not any(b"secret" in path.read_bytes() for path in tmp_path.glob("device/notes*"))
 
 
 @pytest.mark.parametrize(
@@ -55,31 +60,50 @@ def test_full_store_refuses_a_note(open_device):
         device.addNote("x" * 131_000)
 
 
-def test_interrupted_append_loses_only_its_own_notes(open_device, tmp_path):
-    path = tmp_path / "device" / "notes.log"
+@pytest.mark.parametrize("name", FILE_NAMES)
+def test_interrupted_append_adds_all_notes_or_none(open_device, tmp_path, name):
+    paths = [tmp_path / "device" / name for name in FILE_NAMES]
     with open_device(notes=["first"]) as device:
-        size_bytes = path.stat().st_size
+        old_content = paths[0].read_bytes()
         device.addNotes(["second", "third"])
-    content = path.read_bytes()
+    content, is_copy = paths[0].read_bytes(), name == FILE_NAMES[1]
 
-    for end in range(size_bytes, len(content) - 1, 13):
+    for end in range(len(old_content), len(content) - 1, 13):
         for padding in (b"", bytes(len(content) - end)):
-            path.write_bytes(content[:end] + padding)
+            paths[0].write_bytes(content if is_copy else content[:end] + padding)
+            paths[1].write_bytes(content[:end] + padding if is_copy else old_content)
             open_device(notes=["later"]).close()
             with open_device() as device:
-                assert list(device.getNotes().values()) == ["first", "later"]
+                assert list(device.getNotes().values()) == ["first", *["second", "third"] * is_copy, "later"]
 
 
-@pytest.mark.parametrize("damaged_text", [b"android", b"first"])
-def test_damage_before_intact_notes_is_an_error_that_keeps_the_file(open_device, tmp_path, damaged_text):
+@pytest.mark.parametrize("damage", ["android", "first", "second", "truncation", "deletion"])
+def test_damage_to_one_file_at_a_time_loses_no_note(open_device, tmp_path, damage):
     with open_device(notes=["first"]) as device:
         device.addNote("second")
-    path = tmp_path / "device" / "notes.log"
-    path.write_bytes(content := path.read_bytes().replace(damaged_text, damaged_text.upper()))
 
-    with pytest.raises(JavaError, match=r"invalid_directory: .*notes\.log is damaged"):
+    for name in FILE_NAMES * 2:
+        content = (path := tmp_path / "device" / name).read_bytes()
+        if damage == "deletion":
+            path.unlink()
+        else:
+            path.write_bytes(content[:50] if damage == "truncation" else damage_text(content, damage))
+        with open_device() as device:
+            assert list(device.getNotes().values()) == ["first", "second"]
+
+
+@pytest.mark.parametrize("damaged_text", ["android", "first", "second"])
+def test_damage_to_both_files_is_an_error_that_keeps_them(open_device, tmp_path, damaged_text):
+    with open_device(notes=["first"]) as device:
+        device.addNote("second")
+    paths = [tmp_path / "device" / name for name in FILE_NAMES]
+    content = damage_text(paths[0].read_bytes(), damaged_text)
+    for path in paths:
+        path.write_bytes(content)
+
+    with pytest.raises(JavaError, match=r"invalid_directory: .*notes\.log.* damaged"):
         open_device()
-    assert path.read_bytes() == content
+    assert [path.read_bytes() for path in paths] == [content] * 2
 
 
 def test_second_device_in_a_directory_is_refused(open_device, pool, tmp_path):
@@ -108,18 +132,18 @@ def test_suggestions_need_no_network(open_device, pool):
 
 
 def test_clients_replace_each_other_without_repeating_a_pass(open_device, pool, tmp_path):
-    notes, notes_by_id = (
-        [*NOTES, NOTES[0], " ".join(map(str, range(200)))],
-        {"row-1": "bin empty", "row-2": "no label"},
-    )
-    for index, step_count in enumerate((3, 5, 4, 6, 1000)):
+    with open_device(notes=[*NOTES, NOTES[0], " ".join(map(str, range(200)))]) as device:
+        device.addNotes({"row-1": "bin empty", "row-2": "no label"})
+        device.train(3)
+        notes = dict(reversed(device.getNotes().items()))
+    for index, step_count in enumerate((5, 4, 6, 1000), 1):
         if index % 2:
-            with Device(pool.urls, pool.credential, tmp_path / f"python-{index}", notes[::-1]) as device:
-                device.add_notes(notes_by_id.values(), notes_by_id)
+            with Device(pool.urls, pool.credential, tmp_path / f"python-{index}") as device:
+                device.add_notes(notes.values(), notes)
                 device.train(step_count)
         else:
-            with open_device(f"java-{index}", notes) as device:
-                device.addNotes(notes_by_id)
+            with open_device(f"java-{index}") as device:
+                device.addNotes(notes)
                 device.train(step_count)
 
     assert count_passes(pool.payloads) == {4: 11 + 3 + 2, 8: 1}  # The long note has 3 segments.
@@ -137,7 +161,19 @@ def test_returning_note_is_new_unless_it_has_an_id(open_device, pool):
                 device.removeNotes([note_id, "row-1"])
 
     assert count_passes(pool.payloads) == {12: 1, 4: 1}
-    assert open_device().train() == open_device("replacement", ["without an id"]).train() == 0
+    assert open_device().train() == 0
+
+
+@pytest.mark.parametrize("is_restored_first", [False, True])
+def test_recurring_text_gets_its_passes_on_a_replacement(open_device, pool, is_restored_first):
+    open_device(notes=["bin empty"] * 2).train()
+    device = open_device("replacement")
+    if is_restored_first:
+        device.compute_digest()
+    device.addNote("bin empty")
+    device.train()
+
+    assert count_passes(pool.payloads) == {12: 1}
 
 
 def test_removed_note_is_not_uploaded(open_device, pool):
@@ -184,3 +220,15 @@ def test_failed_write_changes_nothing(open_device, tmp_path):
         device.addNote("row-3", "third")
 
     assert list(open_device().getNotes()) == ["row-1", "row-2", "row-3"]
+
+
+def test_close_releases_the_directory_although_a_write_fails(open_device, pool, tmp_path):
+    with Jvm() as jvm:
+        event_path = tmp_path / "events.jsonl"
+        device = jvm.open_device(tmp_path / "device", pool.urls, pool.credential, event_file=event_path)
+        device.compute_digest()
+        jvm.limit_file_size(0)
+        with pytest.raises(JavaError, match="File too large"):
+            device.close()
+
+        assert open_device().getNotes() == {}

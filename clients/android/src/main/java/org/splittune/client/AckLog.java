@@ -43,9 +43,9 @@ final class AckLog {
     }
   }
 
-  /** noteKeys are unmasked. removalCount is that of the note store when the step's notes were selected. */
-  static Message createRecord(long seed, float scalar, byte[] noteKeys, int removalCount) {
-    return Message.of("seed", seed, "scalar", scalar, "keys", noteKeys, "removals", removalCount);
+  /** noteKeys are unmasked. */
+  static Message createRecord(long seed, float scalar, byte[] noteKeys) {
+    return Message.of("seed", seed, "scalar", scalar, "keys", noteKeys);
   }
 
   void appendRecords(List<Message> records) throws IOException {
@@ -90,7 +90,7 @@ final class AckLog {
     chainHash = Hashes.extendChain(chainHash, seeds[stepCount], scalars[stepCount]);
     stepCount++;
     for (long key : Bytes.decodeLongs(record.getBytes("keys"))) {
-      passCounts.addKey(key, (int) record.getLong("removals"));
+      passCounts.addKey(key);
     }
   }
 }

@@ -63,7 +63,7 @@ public final class Device implements Closeable {
     stepIntervalSeconds = options.stepIntervalSeconds;
     try {
       Path directory = resources.add(new DirectoryLock(options.dataDirectory)).path;
-      store = new NoteStore(directory.resolve("notes.log"));
+      store = new NoteStore(directory);
       resources.add(store::close);
       runner = resources.add(new JobRunner(directory, options, store));
     } catch (IOException | RuntimeException error) {
@@ -73,7 +73,7 @@ public final class Device implements Closeable {
     status = runner.createProgress(Progress.State.STOPPED, null);
   }
 
-  /** Stores a new note durably, and returns its id. */
+  /** Stores a new note durably, and returns its random id. */
   public String addNote(String text) throws IOException {
     return addNotes(Collections.singletonList(text)).get(0);
   }

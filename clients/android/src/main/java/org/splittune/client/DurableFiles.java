@@ -34,6 +34,11 @@ final class DurableFiles {
     syncDirectory(path.getParent());
   }
 
+  static void deleteFile(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    syncDirectory(path.getParent());
+  }
+
   static Path createDirectory(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       Files.createDirectories(createDirectory(path.getParent()).resolve(path.getFileName()));

@@ -32,8 +32,15 @@ final class FrameFile {
     this.path = path;
   }
 
-  /** Visits the frames before the first damaged one. A missing file has none. */
+  /** Returns the size of the frames before the first damaged one. */
+  long scanFrames() throws IOException {
+    readFrames(null);
+    return sizeBytes;
+  }
+
+  /** Visits the frames before the first damaged one, unless visitor is null. A missing file has none. */
   void readFrames(Visitor visitor) throws IOException {
+    sizeBytes = 0;
     if (!Files.exists(path)) {
       return;
     }
@@ -50,22 +57,21 @@ final class FrameFile {
         if (Bytes.computeChecksum(body, 0, bodySizeBytes) != checksum) {
           return;
         }
-        visitor.visitFrame(Message.decodeBytes(body));
+        if (visitor != null) {
+          visitor.visitFrame(Message.decodeBytes(body));
+        }
         sizeBytes += PREFIX_SIZE_BYTES + bodySizeBytes;
       }
     }
   }
 
-  /**
-   * Returns whether another frame follows a damaged one, which the interrupted append of one frame cannot
-   * explain.
-   */
-  boolean hasFrameAfterDamage() throws IOException {
-    if (!Files.exists(path)) {
+  /** Returns whether a frame starts after offset, which an interrupted append at offset cannot explain. */
+  boolean hasFrameAfter(long offset) throws IOException {
+    if (path.toFile().length() <= offset) {
       return false;
     }
     try (DataInputStream input = openInput()) {
-      long remainingCount = sizeBytes + 1;
+      long remainingCount = offset + 1;
       while (remainingCount > 0) {
         remainingCount -= Math.max(1, input.skip(remainingCount));
       }
@@ -105,6 +111,21 @@ final class FrameFile {
       }
     });
     sizeBytes = Files.size(path);
+  }
+
+  /** Replaces all frames atomically with those of source. */
+  void replaceFrames(FrameFile source) throws IOException {
+    DurableFiles.replaceFile(path, output -> {
+      byte[] chunk = new byte[1 << 16];
+      try (DataInputStream input = source.openInput()) {
+        for (long offset = 0; offset < source.sizeBytes; offset += chunk.length) {
+          int count = (int) Math.min(chunk.length, source.sizeBytes - offset);
+          input.readFully(chunk, 0, count);
+          output.write(chunk, 0, count);
+        }
+      }
+    });
+    sizeBytes = source.sizeBytes;
   }
 
   /** Throws unless the first frame of a file has expected under key. */

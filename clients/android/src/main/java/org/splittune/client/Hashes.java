@@ -63,15 +63,13 @@ final class Hashes {
     );
   }
 
-  /** noteId is null for a note without one. */
   static long deriveTextKey(String text, String noteId) {
-    return noteId == null
-      ? computeBlake2b(Bytes.encodeText(text))
-      : computeBlake2b(Bytes.encodeText(text), new byte[] { (byte) 0xFF }, Bytes.encodeText(noteId));
+    return computeBlake2b(Bytes.encodeText(text), new byte[] { (byte) 0xFF }, Bytes.encodeText(noteId));
   }
 
-  static long deriveSegmentKey(long textKey, int occurrence, int segmentIndex) {
-    return computeBlake2b(Bytes.encodeLongs(textKey, occurrence, segmentIndex));
+  /** Ids are unique, so the occurrence is 1. */
+  static long deriveSegmentKey(long textKey, int segmentIndex) {
+    return computeBlake2b(Bytes.encodeLongs(textKey, 1, segmentIndex));
   }
 
   /** Masking twice restores the keys. */

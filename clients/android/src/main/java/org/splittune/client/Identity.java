@@ -96,11 +96,12 @@ final class Identity {
     return isUnauthorized;
   }
 
+  /** It keeps the secret of another unfinished request, which the pool may have granted. */
   private void prepareSecret(String requestName) throws IOException {
     if (!secretRequest.equals(requestName)) {
       byte[] newSecret = new byte[SECRET_SIZE_BYTES];
       new SecureRandom().nextBytes(newSecret);
-      saveState(credential, requestName, newSecret);
+      saveState(credential, requestName, secret.length == 0 ? newSecret : secret);
     }
   }
 

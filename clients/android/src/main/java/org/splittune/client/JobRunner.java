@@ -209,7 +209,7 @@ final class JobRunner implements Closeable {
         events,
         jobResources
       );
-      session = new StepSession(state, client, events, store, ackedCount);
+      session = new StepSession(state, client, events, ackedCount);
       damagedFileCount = 0;
     }
     download = current;

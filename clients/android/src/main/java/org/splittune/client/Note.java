@@ -10,41 +10,20 @@ final class Note {
 
   final String id;
   final String text;
-  final int occurrence; // Distinguishes equal texts without an explicit id, from 1. It is 0 with one.
-  final int removalCount; // That of the store when the note was added.
   long serialNumber; // Rises in the store's order. It is not stored.
   volatile boolean isRemoved;
 
-  Note(String id, String text, int occurrence, int removalCount) {
+  Note(String id, String text) {
     this.id = id;
     this.text = text;
-    this.occurrence = occurrence;
-    this.removalCount = removalCount;
   }
 
   Note(Message record) throws SplittuneException {
-    this(
-      record.getString("id"),
-      record.getString("text"),
-      (int) record.getLong("occurrence"),
-      (int) record.getLong("removals")
-    );
+    this(record.getString("id"), record.getString("text"));
   }
 
   Message toRecord() {
-    return Message.of("id", id, "text", text, "occurrence", occurrence, "removals", removalCount);
-  }
-
-  boolean hasExplicitId() {
-    return occurrence == 0;
-  }
-
-  long deriveSegmentKey(int segmentIndex) {
-    return Hashes.deriveSegmentKey(
-      Hashes.deriveTextKey(text, hasExplicitId() ? id : null),
-      Math.max(occurrence, 1),
-      segmentIndex
-    );
+    return Message.of("id", id, "text", text);
   }
 
   /**

@@ -2,6 +2,7 @@ package org.splittune.client;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.bouncycastle.util.encoders.Hex;
 
 /** The notes of all jobs. A change is atomic, and durable when its method returns. Thread-safe. */
 final class NoteStore {
@@ -24,35 +26,31 @@ final class NoteStore {
   // file.
   private static final int MAX_FRAME_CHARACTER_COUNT = 200_000;
   private static final String FORMAT = "android-notes-1";
+  private static final int ID_SIZE_BYTES = 10;
 
-  private final FrameFile file;
+  private final MirroredFrameFile file;
+  private final SecureRandom random = new SecureRandom();
   private final List<Note> notes = new ArrayList<>(); // Oldest first.
   private final Map<String, Note> notesById = new HashMap<>();
   private long characterCount;
   private long lastSerialNumber;
-  private int removalCount = -1; // Of the changes that removed a note. It is -1 until the header is read.
+  private boolean hasHeader;
   private boolean isFileUnknown; // A rewrite has failed, before or after it replaced the file.
   private boolean isClosed;
 
-  NoteStore(Path path) throws IOException {
-    file = new FrameFile(path);
+  NoteStore(Path directory) throws IOException {
+    file = new MirroredFrameFile(directory.resolve("notes.log"), directory.resolve("notes.copy.log"));
     file.readFrames(body -> {
-      if (removalCount < 0) {
+      if (!hasHeader) {
         file.checkHeader(body, "format", FORMAT);
-        removalCount = (int) body.getLong("removals");
+        hasHeader = true;
       }
       for (Message record : body.getMessages("notes")) {
         indexNote(new Note(record));
       }
     });
-    if (file.hasFrameAfterDamage()) {
-      throw new SplittuneException(
-        "invalid_directory",
-        path + " is damaged; delete it, and add the notes again"
-      );
-    }
-    if (removalCount < 0) {
-      rewriteFile(notes, 0);
+    if (!hasHeader) {
+      rewriteFile(notes);
     }
   }
 
@@ -63,13 +61,9 @@ final class NoteStore {
     checkOpen();
     List<String> resultIds = new ArrayList<>();
     Map<String, Note> additions = new LinkedHashMap<>();
-    Map<String, Integer> occurrences = new HashMap<>(); // The highest in additions, by text.
     for (int index = 0; index < texts.size(); index++) {
       String text = requireText("text", texts.get(index));
-      Note note =
-        ids == null
-          ? createNote(text, occurrences)
-          : new Note(requireText("id", ids.get(index)), text, 0, removalCount);
+      Note note = new Note(ids == null ? generateId() : requireText("id", ids.get(index)), text);
       Note repeated = additions.put(note.id, note);
       if (repeated != null && !repeated.text.equals(text)) {
         throw new IllegalArgumentException("id=" + note.id + " has two different texts");
@@ -105,10 +99,6 @@ final class NoteStore {
     return new ArrayList<>(notes.subList(start, notes.size()));
   }
 
-  synchronized int getRemovalCount() {
-    return removalCount;
-  }
-
   synchronized void close() {
     isClosed = true;
   }
@@ -127,15 +117,11 @@ final class NoteStore {
     return text;
   }
 
-  /** Takes the lowest occurrence that no other note has. */
-  private Note createNote(String text, Map<String, Integer> occurrences) {
-    String prefix = Long.toHexString(Hashes.deriveTextKey(text, null)) + "-";
-    int occurrence = occurrences.getOrDefault(text, 0) + 1;
-    while (notesById.containsKey(prefix + occurrence)) {
-      occurrence++;
-    }
-    occurrences.put(text, occurrence);
-    return new Note(prefix + occurrence, text, occurrence, removalCount);
+  /** The id is part of the note's keys, so an equal text on this or an earlier device has other passes. */
+  private String generateId() {
+    byte[] id = new byte[ID_SIZE_BYTES];
+    random.nextBytes(id);
+    return Hex.toHexString(id);
   }
 
   private Set<Note> findNotes(Collection<String> ids) {
@@ -163,7 +149,7 @@ final class NoteStore {
         .filter(note -> !removals.contains(note))
         .collect(Collectors.toList());
       remaining.addAll(additions);
-      rewriteFile(remaining, removalCount + (removals.isEmpty() ? 0 : 1));
+      rewriteFile(remaining);
       notes.removeIf(removals::contains);
       removals.forEach(note -> notesById.remove(note.id).isRemoved = true);
       characterCount -= countCharacters(removals);
@@ -173,14 +159,11 @@ final class NoteStore {
     additions.forEach(this::indexNote);
   }
 
-  private void rewriteFile(List<Note> content, int newRemovalCount) throws IOException {
+  private void rewriteFile(List<Note> content) throws IOException {
     Stream<Message> frames = content.stream().map(note -> createFrame(Collections.singleton(note)));
     isFileUnknown = true;
-    file.replaceFrames(
-      Stream.concat(Stream.of(Message.of("format", FORMAT, "removals", newRemovalCount)), frames)
-    );
+    file.replaceFrames(Stream.concat(Stream.of(Message.of("format", FORMAT)), frames));
     isFileUnknown = false;
-    removalCount = newRemovalCount;
   }
 
   private void indexNote(Note note) {

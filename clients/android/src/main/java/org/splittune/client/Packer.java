@@ -32,7 +32,6 @@ final class Packer {
     byte[] noteKeys; // Unmasked.
     int tokenCount;
     int unseenTokenCount;
-    int removalCount; // That of the store.
     double target;
   }
 
@@ -70,12 +69,13 @@ final class Packer {
     }
     for (int count = 0; count < MAX_INDEXED_NOTE_COUNT && !unindexedNotes.isEmpty(); count++) {
       Note note = unindexedNotes.poll();
+      long textKey = Hashes.deriveTextKey(note.text, note.id);
       for (int index = 0; index * manifest.maxStepTokens < encodeNote(note).length - 1; index++) {
         Segment segment = new Segment();
         segment.note = note;
         segment.index = index;
-        segment.key = note.deriveSegmentKey(index);
-        enqueueSegment(segment, counts.getProgress(segment.key, note));
+        segment.key = Hashes.deriveSegmentKey(textKey, index);
+        enqueueSegment(segment, counts.getProgress(segment.key));
       }
     }
     return unindexedNotes.isEmpty();
@@ -84,7 +84,7 @@ final class Packer {
   /** Returns whether any segment is below the pass limit. That segment is then the head of the queue. */
   boolean hasSegments() {
     for (Segment segment; (segment = queue.peek()) != null; ) {
-      long progress = counts.getProgress(segment.key, segment.note);
+      long progress = counts.getProgress(segment.key);
       boolean isAvailable = !segment.note.isRemoved && !segment.isExcluded;
       if (isAvailable && progress == segment.progress) {
         return true;
@@ -103,7 +103,6 @@ final class Packer {
     double sigma = manifest.getSetting("step_tokens_sigma");
     double factor = Math.exp(sigma * new Random(seed).nextGaussian() - (sigma * sigma) / 2);
     step.target = manifest.getSetting("mean_step_tokens") * factor - excessTokenCount;
-    step.removalCount = store.getRemovalCount();
     while (hasSegments()) {
       Segment segment = queue.peek();
       int[] tokens = encodeNote(segment.note);

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Closes what was added to it, in reverse order. */
+/** Closes all that was added to it, in reverse order, even if one item throws. */
 final class Resources implements Closeable {
 
   private final Deque<Closeable> items = new ArrayDeque<>();
@@ -17,8 +17,12 @@ final class Resources implements Closeable {
 
   @Override
   public void close() throws IOException {
-    while (!items.isEmpty()) {
-      items.pop().close();
+    if (!items.isEmpty()) {
+      try {
+        items.pop().close();
+      } finally {
+        close();
+      }
     }
   }
 }

@@ -35,7 +35,6 @@ final class StepSession {
   long serverListHash; // Of the latest grant.
   private final PoolClient client;
   private final EventLog events;
-  private final NoteStore store;
   private final AtomicInteger ackedCount;
   private final HistoryDownload history;
   // Of this sequence, by payload hash. Any may commit.
@@ -48,12 +47,11 @@ final class StepSession {
   private boolean isHistoryRepeated;
 
   /** It increments ackedCount for each ack of one of its own uploads. */
-  StepSession(JobState state, PoolClient client, EventLog events, NoteStore store, AtomicInteger ackedCount)
+  StepSession(JobState state, PoolClient client, EventLog events, AtomicInteger ackedCount)
     throws IOException {
     this.state = state;
     this.client = client;
     this.events = events;
-    this.store = store;
     this.ackedCount = ackedCount;
     history = new HistoryDownload(state.directory.resolve("history"));
   }
@@ -234,11 +232,8 @@ final class StepSession {
         );
       }
       events.recordAck(ack, step);
-      records.add(
-        step == null
-          ? AckLog.createRecord(seed, scalar, noteKeys.get(records.size()), store.getRemovalCount())
-          : AckLog.createRecord(seed, scalar, step.noteKeys, step.removalCount)
-      );
+      byte[] keys = step == null ? noteKeys.get(records.size()) : step.noteKeys;
+      records.add(AckLog.createRecord(seed, scalar, keys));
     }
     events.syncRows();
     state.log.appendRecords(records);
