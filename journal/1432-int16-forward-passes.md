@@ -34,7 +34,10 @@ CPU time of the engine for each token, in alternating rounds against 4c1d67b on 
 | SmolLM2-135M; VNNI | 1,781 | 1.64 (1.56 to 1.68) | 1.6 |
 | Reference; AVX2 only, on the same CPU | 9,171 | **1.47** (1.43 to 1.48) | 1.6 |
 
-In a pool of Zen 5 servers, a step took 9.6 to 9.9 ms (1433), against a target of 9. Pythia-1.4b's shapes and `splittune bench` were not measured.
+In a pool of Zen 5 servers, a step took 9.6 to 9.9 ms (1433), against a target of 9. Pythia-1.4b's shapes were not measured.
+
+`splittune bench --servers 1 --server-cores 8 --compare-stock` ran alternately on an idle machine with AVX2 only. 4c1d67b held 97.7, 105.3 and 129.5 steps/s, and b2cf0095 held 219.0, 175.3 and
+220.7. The machine was noisy: stock Transformers ran at 64 to 98 steps/s.
 
 | Change alone | Gain |
 |---|---|
