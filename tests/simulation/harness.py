@@ -473,7 +473,7 @@ class Simulation:
                 chain_hash = extend_chain_hash(chain_hash, answer.seed, answer.scalar)
                 self.acked_version = max(self.acked_version, answer.scored_version + 1)
 
-    async def _submit_step(self, device_key, sequence, chain_hash, ticket_version):
+    async def _submit_step(self, device_key, sequence, chain_hash, ticket_version, duplicate_rate=0.2):
         rng = self.rng
         activations = NON_FINITE_ACTIVATIONS if rng.random() < self.non_finite_rate else rng.randbytes(8)
         token_count = self.token_counts.get(device_key) or rng.randint(1, 4)
@@ -499,7 +499,7 @@ class Simulation:
             )
             return step.outcome
 
-        if rng.random() < 0.2:  # A duplicate, simultaneous or delayed.
+        if rng.random() < duplicate_rate:  # A duplicate, simultaneous or delayed.
             send_upload(rng.choice([0, rng.random() * 2]))
         outcome = send_upload(rng.random() * 1.5 if rng.random() < 0.05 else 0)
         await asyncio.wait([outcome], timeout=2)

@@ -80,8 +80,8 @@ async def fail_disks_after_a_rollback(simulation, has_log, later_step_count=0, h
     await become_idle(simulation)
     simulation.stop_clients()
     snapshots, version = take_snapshots(simulation), simulation.record.version
-    # No round follows, so its log entry proves no commit.
-    lost_ack = await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version)
+    # No round follows, so its log entry proves no commit. A delayed duplicate would start one.
+    lost_ack = await simulation._submit_step(50, 1, EMPTY_CHAIN_HASH, version, duplicate_rate=0)
     await asyncio.sleep(4)
     assert simulation.record.version == version + 1
     if has_left:
