@@ -24,7 +24,7 @@ from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
-from splittune.engine.kernels.program import task_graph, task_queue
+from splittune.engine.kernels.program import shared_products, task_graph, task_queue
 from splittune.engine.kernels.program.adapter_tracing import build_trace
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.kernels.program.task_graph import Chunk, Inputs, Outputs, Progress, Tokens
@@ -191,6 +191,7 @@ class RoundScheduler:
             note_starts=np.zeros(count + 1, np.int64),
             saved_addresses=np.zeros(count + 1, np.int64),
             vector_gradients=Matrix(vector_address, row_bytes, all_count, vector_size, ElementType.FLOAT32),
+            offers=shared_products.create_offers(count),
             first_index=indexes.start,
             accumulators=self._resources.accumulators.reserve_bytes(accumulator_bytes) if has_chunks else 0,
             is_last=is_last,

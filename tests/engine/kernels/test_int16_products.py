@@ -36,7 +36,7 @@ def multiply_matrices(inputs, weights, centers=0, factors=1, input_type=ElementT
     _pack_weights(view_array(weights), True, view_array(calibration), packed, ElementType.INT16, workspace)
     _round_rows(view_array(inputs), center_rows, view_array(calibration[1:2]), rows, workspace)
     plus, absent = PassOperands(rows, ABSENT_MATRIX, view_array(outputs)), PassOperands(*[ABSENT_MATRIX] * 3)
-    _multiply_passes(packed, 0, plus, absent)
+    _multiply_passes(packed, 0, plus, absent, (0, plus.outputs.column_count))
     return outputs
 
 

@@ -42,7 +42,9 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
     _quantize_rows(view_array(values), inputs, True, workspace)
 
     operands = PassOperands(inputs, ABSENT_MATRIX, view_array(outputs))
-    _multiply_passes(weights, 0, operands, PassOperands(*[ABSENT_MATRIX] * 3))
+    _multiply_passes(
+        weights, 0, operands, PassOperands(*[ABSENT_MATRIX] * 3), (0, operands.outputs.column_count)
+    )
 
     np.testing.assert_allclose(outputs, values @ values.T, atol=0.01 * group_count)
 

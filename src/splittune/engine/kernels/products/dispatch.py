@@ -118,14 +118,17 @@ def round_rows(source: Matrix, subtrahend: Matrix, factors: Matrix, target: Matr
 
 
 @compile_kernel
-def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+def multiply_passes(
+    weights: int, bias: int, plus: PassOperands, difference: PassOperands, columns: tuple[int, int]
+) -> None:
     """Set each pass's outputs to inputs @ weights + addend, and add the optional bias to those of plus.
 
     The backward pass has no difference. The addend of difference may be the outputs of plus. Rows of bias and
-    outputs are padded to whole panels.
+    outputs are padded to whole panels. An integer product computes only the range columns, which starts at a
+    panel. A float32 product needs the whole range.
     """
     if has_integer_codes(plus.inputs.element_type):
-        integer_products.multiply_passes(weights, bias, plus, difference)
+        integer_products.multiply_passes(weights, bias, plus, difference, columns)
         return
     float_products.multiply_packed(plus.inputs, weights, bias, plus.addend, plus.outputs)
     if difference.inputs.address:

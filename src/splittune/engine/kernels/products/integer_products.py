@@ -51,6 +51,7 @@ from splittune.engine.kernels.products.layouts import (
     count_panel_rows,
     count_words,
     get_packed_size,
+    get_panel_offset,
     get_scale_address,
     get_weights_size,
 )
@@ -163,18 +164,26 @@ def _multiply_panel(
 
 
 @compile_kernel
-def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: PassOperands) -> None:
+def multiply_passes(
+    weights: int, bias: int, plus: PassOperands, difference: PassOperands, columns: tuple[int, int]
+) -> None:
     """See `dispatch.multiply_passes`. The outputs of plus also get the weights' terms."""
-    depth, panel = plus.inputs.column_count, weights
+    depth, width, element_type = plus.inputs.column_count, plus.outputs.column_count, plus.inputs.element_type
+    (start, stop), panel = columns, weights + get_panel_offset(depth, width, 0, columns[0], element_type)
     pass_count = 2 if difference.inputs.address else 1
     adds_plus_last = depth > DEPTH_BLOCK_SIZE and difference.addend.address == plus.outputs.address
     if adds_plus_last:
         difference = PassOperands(difference.inputs, ABSENT_MATRIX, difference.outputs)
     for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
         block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
-        panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, plus.inputs.element_type)
-        prefetch_bytes = panel_bytes // pass_count
-        for column in range(0, plus.outputs.column_count, PANEL_WIDTH):
+        panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, element_type)
+        prefetch_bytes, next_depth = panel_bytes // pass_count, depth_start + DEPTH_BLOCK_SIZE
+        for column in range(start, stop, PANEL_WIDTH):
+            next_panel = panel + panel_bytes
+            if column + PANEL_WIDTH >= stop and next_depth < depth:
+                next_panel = weights + get_panel_offset(depth, width, next_depth, start, element_type)
+            elif column + PANEL_WIDTH >= stop and stop < width:  # Only for prefetching.
+                next_panel = weights + get_panel_offset(depth, width, 0, stop, element_type)
             for index in range(pass_count):
                 inputs, addend, outputs = difference if index else plus
                 addend = outputs if depth_start else addend
@@ -185,14 +194,14 @@ def multiply_passes(weights: int, bias: int, plus: PassOperands, difference: Pas
                     panel,
                     bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
                     index == 0,
-                    (panel + panel_bytes + index * prefetch_bytes, prefetch_bytes),
+                    (next_panel + index * prefetch_bytes, prefetch_bytes),
                 )
-            if adds_plus_last and depth_start + DEPTH_BLOCK_SIZE >= depth:
+            if adds_plus_last and next_depth >= depth:
                 add_rows(
                     slice_columns(plus.outputs, column, PANEL_WIDTH),
                     slice_columns(difference.outputs, column, PANEL_WIDTH),
                 )
-            panel += panel_bytes
+            panel = next_panel
 
 
 @compile_kernel

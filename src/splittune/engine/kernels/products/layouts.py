@@ -98,3 +98,12 @@ def get_weights_size(depth: int, column_count: int, element_type: ElementType) -
     )
     size_bytes = block_count * get_packed_size(DEPTH_BLOCK_SIZE, column_count, element_type)
     return size_bytes + (get_packed_size(remainder, column_count, element_type) if remainder else 0)
+
+
+@compile_inline
+def get_panel_offset(depth: int, width: int, depth_start: int, column: int, element_type: ElementType) -> int:
+    """Return the offset in bytes of the panel that starts at (depth_start, column) of packed weights."""
+    block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
+    return get_weights_size(depth_start, width, element_type) + get_weights_size(
+        block_depth, column, element_type
+    )

@@ -18,6 +18,7 @@ from splittune.engine.kernels.codegen.matrices import (
 from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
 from splittune.engine.kernels.products import dispatch
 from splittune.engine.kernels.products.layouts import PassOperands, get_row_capacity
+from splittune.engine.kernels.program import shared_products
 
 _STRIP_HEIGHT = 16
 MAX_OPERAND_COUNT = 8
@@ -80,6 +81,7 @@ class Code(NamedTuple):
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
     samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
+    part_weight_count: int  # See `shared_products`.
     head_count: int
     head_size: int
     activation_code: int
@@ -97,6 +99,8 @@ class Microbatch(NamedTuple):
     labels: losses.Labels
     saved_address: int
     vector_gradients: Matrix
+    offers: npt.NDArray[np.int64]  # The one row of `shared_products` that this microbatch owns.
+    events: int  # The address of the threads' `EventCount`.
 
 
 class _Rows(NamedTuple):
@@ -184,8 +188,14 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             _resolve_operand(code.operands[index, 6], rows),
             _resolve_operand(code.operands[index, 7], rows),
         )
-        dispatch.multiply_passes(
-            first.address, second.address, PassOperands(third, fourth, fifth), difference
+        shared_products.multiply_passes(
+            first.address,
+            second.address,
+            PassOperands(third, fourth, fifth),
+            difference,
+            microbatch.offers,
+            microbatch.events,
+            code.part_weight_count,
         )
     else:
         dispatch.pack_gradient_operand(first, second, opcode == Opcode.PACK_GRADIENTS, third)

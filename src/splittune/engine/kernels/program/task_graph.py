@@ -39,7 +39,7 @@ from splittune.engine.kernels.products.layouts import (
     get_packed_size,
     get_row_capacity,
 )
-from splittune.engine.kernels.program import task_queue
+from splittune.engine.kernels.program import shared_products, task_queue
 from splittune.engine.kernels.program.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.program.task_queue import Int64Array, TaskQueue
 from splittune.engine.kernels.updates.encodings import encode_rows
@@ -82,6 +82,7 @@ class Chunk(NamedTuple):
     note_starts: Int64Array
     saved_addresses: Int64Array
     vector_gradients: Matrix  # One row for each microbatch of the round.
+    offers: Int64Array  # One row of `shared_products` for each microbatch.
     first_index: int  # Of its first microbatch, within the round.
     accumulators: int  # The address of ACCUMULATOR_BYTES for each tile; 0 if the round has one chunk.
     is_last: bool
@@ -121,7 +122,7 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
 
 
 @compile_inline
-def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
+def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int, events: int) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
     notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
     return Microbatch(
@@ -133,6 +134,8 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int) -> Microbatch:
         Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
         slice_rows(vectors, chunk.first_index + index, 1),
+        chunk.offers[index : index + 1],
+        events,
     )
 
 
@@ -207,12 +210,19 @@ def run_tasks(
         if task_queue.load_scratch_bytes(queue) > scratch_bytes:
             task[0], task[1] = kind, index
             return False
-        if kind == task_queue.WAITING:
+        if kind == task_queue.WAITING and shared_products.compute_offered_part(chunk.offers, queue.events):
+            kind = task_queue.STAGES
+        elif kind == task_queue.WAITING:
             if not load_atomic(get_element_address(progress.stop_flag, 0)):  # Set before the event.
                 wait_for_event(queue.events, event_count)
         else:
             if kind == task_queue.STAGES:
-                run_stage(code, queue.next_stages[index], _get_microbatch(tokens, chunk, index), scratch)
+                run_stage(
+                    code,
+                    queue.next_stages[index],
+                    _get_microbatch(tokens, chunk, index, queue.events),
+                    scratch,
+                )
             elif kind == task_queue.GRADIENTS:
                 kept_operands = operands[: task_queue.get_kept_count(queue)]
                 _compute_gradient(tiles[index], chunk, outputs, scratch, kept_operands)

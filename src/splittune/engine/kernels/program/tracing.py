@@ -9,6 +9,7 @@ import numpy as np
 from splittune.engine.kernels.codegen.elements import has_byte_codes
 from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
 from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
+from splittune.engine.kernels.program import shared_products
 from splittune.engine.kernels.program.instructions import (
     ABSENT,
     Instruction,
@@ -100,6 +101,7 @@ class Trace:
             max_gradient_sizes=np.full(is_clip.sum(), np.inf),
             samples_address=weights.calibration.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
+            part_weight_count=shared_products.PART_WEIGHT_COUNT,
             head_count=self.architecture.head_count,
             head_size=self.architecture.head_size,
             activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
