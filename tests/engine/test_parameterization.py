@@ -129,7 +129,7 @@ def test_keys_of_an_up_factor_get_their_fraction_of_the_rate():
     training = msgspec.structs.replace(
         TRAINING, update_encoding=TensorEncoding.FLOAT32, key_learning_rate_fraction=0
     )
-    with open_engine("neox_tanh", training=training) as engine:  # Its keys span two tiles.
+    with open_engine("neox_tanh", training=training) as engine:
         engine.train_round(generate_payloads(engine.settings.architecture, 8), PROGRESS)
         is_updated = engine.weights["blocks.2.attention_input.up"].any(axis=0)
     assert is_updated.tolist() == [True] * 320 + [False] * 320 + [True] * 320
@@ -151,3 +151,13 @@ def test_frozen_matrices_multiply_outside_of_a_round(precision):
 def test_tiles_hold_only_the_factors_and_the_vectors():
     names = {tile.matrix_name.rpartition(".")[2] for tile in build_tiles(ARCHITECTURES["qwen"], 1, RANK)}
     assert names == {"down", "up", "vectors"}
+
+
+@pytest.mark.parametrize(
+    ("rank", "widths"), [(8, [4096, 904]), (65, [2048, 2048, 904]), (512, [512] * 9 + [392])]
+)
+def test_factor_has_tiles_of_the_stored_widths(rank, widths):
+    tiles = build_tiles(msgspec.structs.replace(ARCHITECTURES["neox"], vocabulary_size=5000), 1, rank)
+    assert [tile.shape for tile in tiles if tile.matrix_name == "head.up"] == [
+        (rank, width) for width in widths
+    ]

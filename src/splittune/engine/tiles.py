@@ -11,7 +11,7 @@ import numpy.typing as npt
 from splittune.common.errors import InvalidInputError
 from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.optimizer import TileKind
-from splittune.job.adapters import UP_SUFFIX, get_trained_shapes
+from splittune.job.adapters import UP_SUFFIX, get_tile_width, get_trained_shapes
 from splittune.job.architecture import Architecture, WeightShapes
 from splittune.job.settings import JobSettings
 from splittune.model.weight_arrays import WeightSource
@@ -63,7 +63,7 @@ def build_tiles(architecture: Architecture, cut_layer: int, adapter_rank: int = 
         for name, shape in reversed(shapes.items())
         if len(shape) == 2
         for rows in split_range(shape[0])
-        for columns in split_range(shape[1])
+        for columns in split_range(shape[1], get_tile_width(adapter_rank))
     ]
     vector_size = sum(shape[0] for shape in shapes.values() if len(shape) == 1)
     return tiles + [

@@ -9,7 +9,7 @@ from collections import Counter
 
 import msgspec
 
-from splittune.job.adapters import get_trained_shapes
+from splittune.job.adapters import get_tile_width, get_trained_shapes, pad_rank
 from splittune.job.architecture import count_parameters
 from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
@@ -57,7 +57,6 @@ _ADAM_BYTES, _FLOAT32_ADAM_BYTES = 6, 12  # An update and two moments.
 _FACTOR_BYTES = 36.1  # For each row and column of a tile: scales, low-rank factors and headers.
 _NARROW_ROW_BYTES = 36  # The same for a narrow tile, which has only scales and headers.
 _TILE_SIDE, _MIN_COMPRESSED_SIDE = 512, 128  # As in `engine.tiles` and `engine.codecs`, which import Numba.
-_PANEL_WIDTH = 64  # To which a packed factor's rank is padded.
 # Besides the open rounds' updates: the last one, one that a backup holds, and one that a slow disk writes.
 _MAX_RETAINED_UPDATE_COUNT = 3
 _DEFERRED_ROUND_COUNT = 3  # While a version is held. They have no momentum.
@@ -180,16 +179,16 @@ def estimate_update_bytes(settings: JobSettings) -> int:
         )
         return weight_bytes * row_count * column_count + factor_bytes
 
-    def count_sides(size: int) -> Counter[int]:
-        return Counter(min(_TILE_SIDE, size - start) for start in range(0, size, _TILE_SIDE))
+    def count_sides(size: int, max_side: int) -> Counter[int]:
+        return Counter(min(max_side, size - start) for start in range(0, size, max_side))
 
-    shapes = settings.get_trained_shapes().values()
+    shapes, tile_width = settings.get_trained_shapes().values(), get_tile_width(training.get_adapter_rank())
     return round(
         sum(
             row_tile_count * column_tile_count * estimate_tile_bytes(row_count, column_count)
             for shape in shapes
-            for row_count, row_tile_count in count_sides(math.prod(shape[:-1])).items()
-            for column_count, column_tile_count in count_sides(shape[-1]).items()
+            for row_count, row_tile_count in count_sides(math.prod(shape[:-1]), _TILE_SIDE).items()
+            for column_count, column_tile_count in count_sides(shape[-1], tile_width).items()
         )
     )
 
@@ -199,9 +198,7 @@ def estimate_packed_bytes(settings: JobSettings) -> int:
     split, rank = (settings.architecture, settings.cut_layer), settings.training.get_adapter_rank()
     weight_count = count_parameters(settings.architecture.get_back_shapes(settings.cut_layer))
     if rank:
-        weight_count += count_parameters(
-            get_trained_shapes(*split, _PANEL_WIDTH * math.ceil(rank / _PANEL_WIDTH))
-        )
+        weight_count += count_parameters(get_trained_shapes(*split, pad_rank(rank)))
     return round(_PACKED_BYTES[settings.pool.precision] * weight_count)
 
 

@@ -5,6 +5,7 @@ import dataclasses
 import mmap
 from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -62,14 +63,35 @@ def generate_architecture(rng, has_head_norm):
     )
 
 
-@pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("auto", 0.2)])
-def test_random_architecture_stays_within_its_memory(seed, precision, tolerance, monkeypatch):
+@pytest.fixture(autouse=True)
+def guard_memory(monkeypatch):
     monkeypatch.setattr(Arena, "reserve_bytes", reserve_guarded_bytes)
     shared_arena = Arena()
     monkeypatch.setattr(
         RoundResources, "reserve_shared_bytes", lambda _, __, size: shared_arena.reserve_bytes(size)
     )
+
+
+@pytest.mark.parametrize(("seed", "rank"), list(enumerate([1, 63, 64, 65, 128, 200, 512])))
+@pytest.mark.parametrize("precision", ["float32", "auto"])
+def test_adapters_stay_within_their_memory(seed, rank, precision):
+    architecture = generate_architecture(np.random.default_rng(seed), has_head_norm=False)
+    architecture = msgspec.structs.replace(architecture, vocabulary_size=4200)  # The widest tile, and a rest.
+    settings = build_settings(
+        architecture=architecture,
+        precision=precision,
+        max_activation_bytes=1 if seed % 2 else 1 << 30,
+        training=TrainingSettings(adapter_rank=rank),
+    )
+    payloads = generate_payloads(architecture, 3, seed)
+    with closing(Engine(settings, generate_weights(architecture, seed))) as engine:
+        losses = [sum(score.loss for score in engine.train_round(payloads, PROGRESS)) for _ in range(3)]
+    assert losses[2] < losses[1] < losses[0]
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-4), ("auto", 0.2)])
+def test_random_architecture_stays_within_its_memory(seed, precision, tolerance):
     rng = np.random.default_rng(seed)
     architecture = generate_architecture(rng, has_head_norm=seed % 3 == 0)
     # With 1 byte, each microbatch is a chunk, and its saved activations end at the inaccessible page.

@@ -96,11 +96,21 @@ def pack_weights(
 def pack_copies(
     weights: Matrix, transposed: Matrix, plain: Matrix, calibration: Matrix, workspace: int
 ) -> None:
-    """Call `pack_weights` for each copy that is present."""
+    """Call `pack_weights` for each copy that is present.
+
+    weights may have over 512 columns if it has all rows of its matrix, as the copies are then contiguous.
+    """
     for target, is_transposed in ((transposed, True), (plain, False)):
-        constants = calibration if target.element_type == ElementType.INT16 else ABSENT_MATRIX
-        if target.address:
-            pack_weights(weights, is_transposed, constants, target.address, target.element_type, workspace)
+        for start in range(0, weights.column_count if target.address else 0, DEPTH_BLOCK_SIZE):
+            constants = ABSENT_MATRIX
+            if target.element_type == ElementType.INT16:
+                constants = (
+                    slice_columns(calibration, start, DEPTH_BLOCK_SIZE) if is_transposed else calibration
+                )
+            depth, width = (start, weights.row_count) if is_transposed else (weights.row_count, start)
+            address = target.address + get_weights_size(depth, width, target.element_type)
+            block = slice_columns(weights, start, DEPTH_BLOCK_SIZE)
+            pack_weights(block, is_transposed, constants, address, target.element_type, workspace)
 
 
 @compile_kernel

@@ -97,7 +97,7 @@ class PackedWeights:
             matrix.offset += address
 
     def locate_block(self, name: str, rows: slice, columns: slice) -> BlockLocation:
-        """Locate the copies of a matrix's 512 x 512 block, which is smaller at an edge."""
+        """Locate the copies of a block that `dispatch.pack_copies` accepts."""
 
         def locate_copy(matrix: Operand, depths: slice, others: slice) -> Matrix:
             address = matrix.offset + get_weights_size(depths.start, matrix.width, matrix.element_type)

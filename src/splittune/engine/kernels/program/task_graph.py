@@ -113,7 +113,7 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
     max_row_bytes = int(code.operands["row_stride"].max())
     buffer_bytes = get_row_capacity(max_token_count) * code.scratch_bytes_per_row
     return max(
-        ACCUMULATOR_BYTES + get_factors_size(DEPTH_BLOCK_SIZE, DEPTH_BLOCK_SIZE),
+        ACCUMULATOR_BYTES + get_factors_size(PANEL_WIDTH, DEPTH_BLOCK_SIZE**2 // PANEL_WIDTH),
         REPACKING_SCRATCH_BYTES,
         buffer_bytes
         + attention.get_workspace_size(max_note_length, max_row_bytes)
