@@ -39,11 +39,12 @@ _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of
 _ACTIVATION_PADDING = 1.2
 _UPLOAD_FRACTION = 0.05  # Of the activations: the uploads of the open rounds and of a full queue.
 _MICROBATCH_ROW_COUNT = 224  # With padding. A microbatch can exceed it by one step.
+_MIN_MICROBATCH_COUNT, _PADDING_ROW_COUNT = 8, 32  # These give the shorter microbatches of a short round.
 _SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 # See `engine.base_weights`. The head is float32, and so is all of a model that was trained in that type.
 _BASE_BYTES, _FLOAT32_BASE_BYTES = 2, 4
-_PACKED_BYTES = {"auto": 3.1, "float32": 8}  # With their scales.
+_PACKED_BYTES = {"auto": 3.12, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
     TensorEncoding.INT8: 1,
@@ -129,12 +130,14 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + open_round_count * update_bytes
     )
     head_weight_count = math.prod(trained_shapes.get("head.weight", [0]))
+    round_token_count = min(max_activation_bytes // token_bytes, _ROUND_TOKEN_COUNT)
+    row_count = min(_MICROBATCH_ROW_COUNT, round_token_count // _MIN_MICROBATCH_COUNT + _PADDING_ROW_COUNT)
     memory_bytes = (
         fixed_bytes
         + _BASE_BYTES * (weight_count - head_weight_count)
         + _FLOAT32_BASE_BYTES * head_weight_count
         + _ACTIVATION_PADDING * min(max_activation_bytes, _ROUND_TOKEN_COUNT * token_bytes)
-        + thread_count * estimate_scratch_bytes(settings, _MICROBATCH_ROW_COUNT)
+        + thread_count * estimate_scratch_bytes(settings, row_count)
     )
     max_row_count = _MICROBATCH_ROW_COUNT + settings.device.max_step_tokens
     max_memory_bytes = (
