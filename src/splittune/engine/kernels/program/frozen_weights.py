@@ -75,5 +75,5 @@ def _multiply_rows(operands: Int64Array, weights: int, workspace: int) -> None:
     )
     dispatch.round_rows(inputs, centers, factors, rounded, workspace)
     absent = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
-    columns = np.int64(0), outputs.column_count
+    columns = 0, outputs.column_count
     dispatch.multiply_passes(weights, 0, PassOperands(rounded, ABSENT_MATRIX, outputs), absent, columns)

@@ -92,7 +92,7 @@ def multiply_passes(
     part_width = round_up(max(part_weight_count // plus.inputs.column_count, 1), PANEL_WIDTH)
     part_count = (width + part_width - 1) // part_width
     if part_count < _MIN_PART_COUNT or not has_integer_codes(plus.inputs.element_type):
-        dispatch.multiply_passes(weights, bias, plus, difference, (np.int64(0), width))
+        dispatch.multiply_passes(weights, bias, plus, difference, (0, width))
         return
     offer = offers[0]
     offer[_PART_COUNT], offer[_PART_WIDTH], offer[_WEIGHTS], offer[_BIAS] = (
