@@ -82,7 +82,7 @@ class StepScheduler:
         self._failover_end_time = -math.inf
         self._scored_version: float = -1  # Of the last take.
         self._take_time = -math.inf
-        self._has_taken_steps = False
+        self._has_taken_steps = self._is_streaming = False
         self._short_fractions: dict[int, float] = {}  # By scored version.
         self._min_ticket_version = 0  # For the next round.
         self._remaining_token_count = 0  # That the round of the last take may still get.
@@ -238,6 +238,8 @@ class StepScheduler:
             step.times.proposed = now
             self._remaining_token_count -= step.payload.token_count
         self._pacer.record_more_steps(len(steps))
+        self._is_streaming = True
+        self._has_taken_steps |= bool(steps)
         return list(steps)
 
     def has_backlog(self, round_count: float, taken_token_count: int = 0) -> bool:
@@ -292,11 +294,13 @@ class StepScheduler:
         return None
 
     def _start_round(self, scored_version: int, now: float) -> None:
-        deferred_count = min(self.queue.deferred_step_count, len(self.queue))
-        self._controller.record_standing_queue(deferred_count, now)
-        if self._controller.standing_seconds > _SATURATED_ROUNDS * self.capacity.target_round_seconds:
-            self.capacity.record_backlog(scored_version - 1)
-        self.capacity.record_take(scored_version, now)
+        capacity, step_count = self.capacity, min(self.queue.deferred_step_count, len(self.queue))
+        if step_count > _SATURATED_ROUNDS * capacity.target_round_seconds * capacity.steps_per_second:
+            capacity.record_backlog(scored_version - 1)
+            if self._is_streaming:  # The round would have taken the later steps too.
+                step_count = len(self.queue)
+        self._controller.record_standing_queue(step_count, now)
+        capacity.record_take(scored_version, now)
 
     def _refuse_begin(self, device: DeviceAdmission, sequence: int) -> RequestError:
         """Reserve a slot, unless the wait is far shorter elsewhere. Only `unavailable` moves a device."""
