@@ -19,6 +19,7 @@ from splittune.job.pool_settings import PoolSettings
 from splittune.protocol.messages import RefusalCause, StepPayload
 from splittune.protocol.step_records import STEP_RECORD_DTYPE
 from splittune.replication.interface import MemberInfo, RoundReport
+from splittune.replication.rounds.computation import count_tokens
 from splittune.server.admission.device_states import DeviceAdmission
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
@@ -360,10 +361,9 @@ class SchedulingSimulation:
         }
         if is_size_limited := self._defer_steps(batches):
             self.measurements.size_limited_round_count += 1
-        token_counts, compute_seconds, is_truncated = {}, {}, {}
+        compute_seconds, is_truncated = {}, {}
         for server, steps in batches.items():
-            drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
-            speed = server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
+            speed = self._draw_speed(server)
             overhead_tokens = conditions.fixed_cost_tokens + server.request_cost_tokens
             server.request_cost_tokens = 0.0
             # The coordinator's deadline truncates the computation, except for its first 1,024 tokens.
@@ -376,35 +376,48 @@ class SchedulingSimulation:
             if is_truncated[server]:
                 server.scheduler.return_steps(steps[step_count:])
             del steps[step_count:]
-            token_counts[server] = int(token_sums[step_count])
-            cost_tokens = token_counts[server] + overhead_tokens * bool(steps)
+            cost_tokens = int(token_sums[step_count]) + overhead_tokens * bool(steps)
             compute_seconds[server] = cost_tokens / MEAN_STEP_TOKENS / speed
-        if self.now > self._next_pause_time:
-            self._next_pause_time += self._rng.expovariate(1) * conditions.pause_interval_seconds
+        if self._is_pause_due():
             compute_seconds[self._rng.choice(list(batches))] += self._rng.uniform(*conditions.pause_seconds)
         end_time = max(self.now, self._stall_end_time) + max(
             0.0 if kept_batches.get(server) else seconds for server, seconds in compute_seconds.items()
         )
+        self._open_rounds.append(batches)
+        self._is_waiting, self._start_time = False, self.now
+        self._schedule_commit(end_time, compute_seconds, is_truncated, is_size_limited=is_size_limited)
+
+    def _draw_speed(self, server):
+        conditions = self._conditions
+        drift = conditions.speed_drift * math.sin(server.drift_frequency * self.now + server.drift_phase)
+        return server.steps_per_second * self._rng.gauss(1 + drift, conditions.speed_jitter)
+
+    def _is_pause_due(self):
+        if is_due := self.now > self._next_pause_time:
+            self._next_pause_time += self._rng.expovariate(1) * self._conditions.pause_interval_seconds
+        return is_due
+
+    def _schedule_commit(self, end_time, compute_seconds, is_truncated, *, is_size_limited=False):
+        """Finish the latest round, whose computation ends at end_time."""
+        conditions, batches = self._conditions, self._open_rounds[-1]
         self._stall_end_time = end_time + conditions.stall_seconds
         self._commit_time = max(end_time + conditions.commit_seconds, self._commit_time)
         records = np.zeros(sum(map(len, batches.values())), STEP_RECORD_DTYPE)
         records["token_count"] = [step.payload.token_count for steps in batches.values() for step in steps]
         reports = {
             server: RoundReport(
-                version=scored_version + 1,
+                version=self._version + len(self._open_rounds),
                 records=records,
                 local_step_count=len(steps),
-                local_token_count=token_counts[server],
+                local_token_count=count_tokens(steps),
                 is_size_limited=is_size_limited,
                 is_truncated=is_truncated[server],
                 compute_seconds=conditions.busy_fraction * compute_seconds[server],
-                phase_seconds={"commit": self._commit_time - self.now},
+                phase_seconds={"commit": self._commit_time - self._start_time},
                 is_demoted=server.is_demoted,
             )
             for server, steps in batches.items()
         }
-        self._open_rounds.append(batches)
-        self._is_waiting, self._start_time = False, self.now
         self._schedule_call(self._stall_end_time - self.now, self._finish_compute, self._epoch)
         self._schedule_call(self._commit_time - self.now, self._commit_round, self._epoch, reports)
 

@@ -13,6 +13,7 @@ from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.step_queue import QueuedStep, StepTimes
 from splittune.server.interface import RequestError
 from tests.support.scheduling import PAYLOADS, Conditions, SchedulingSimulation
+from tests.support.streaming import DUTY_CYCLE, STREAMING_CONDITIONS, StreamingSimulation
 
 SPEEDS = [200.0, 260.0, 320.0]
 # Full rounds compute for 0.49 s, and lose 0.03 s to the exchange and 0.015 s to the fixed cost.
@@ -396,15 +397,17 @@ def test_pacing_is_suspended_while_devices_fail_over():
     assert len(simulation.run_for(10).round_step_counts) < 15
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_server_with_a_third_of_its_speed_sheds_its_steps_before_they_are_late(seed):
-    simulation = SchedulingSimulation(
-        [150.0, 200.0, 250.0] * 8, Conditions(pause_interval_seconds=1e9), seed=seed
-    )
+def start_streaming_simulation(speeds, load_factor):
+    simulation = StreamingSimulation(speeds, STREAMING_CONDITIONS)
     simulation.warm_up_servers()
-    simulation.add_devices(2 / 3 * 4_400 * INTERVAL_SECONDS, has_fixed_schedule=True)
+    simulation.add_devices(load_factor * DUTY_CYCLE * sum(speeds) * INTERVAL_SECONDS, has_fixed_schedule=True)
     simulation.run_for(8)
-    simulation.servers["1"].steps_per_second /= 3
+    return simulation
+
+
+def test_server_with_a_third_of_its_speed_sheds_its_steps_before_they_are_late():
+    simulation = start_streaming_simulation([150.0, 200.0, 250.0] * 4, 2 / 3)
+    simulation.servers["2"].steps_per_second /= 3
 
     result = simulation.run_for(10)
 
@@ -449,14 +452,14 @@ def test_slow_server_behind_a_load_balancer_sends_uploads_back_to_it():
     assert result.on_time_fraction > 0.97
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_sudden_threefold_overload_acks_the_accepted_steps_on_time(seed):
-    simulation = start_simulation(2 / 3, Conditions(begin_cost_tokens=1.0), seed, has_fixed_schedule=True)
-    simulation.add_devices((3 - 2 / 3) * CAPACITY * INTERVAL_SECONDS, has_fixed_schedule=True)
+def test_sudden_threefold_overload_acks_the_accepted_steps_on_time():
+    simulation, capacity = start_streaming_simulation(SPEEDS, 2 / 3), DUTY_CYCLE * sum(SPEEDS)
+    for device in simulation.add_devices((3 - 2 / 3) * capacity * INTERVAL_SECONDS, has_fixed_schedule=True):
+        device.connected_url = device.url
 
     result = simulation.run_for(60)
 
-    assert np.quantile(result.upload_latencies, 0.99) < 2
-    assert result.steps_per_second >= 0.93 * CAPACITY
+    assert np.quantile(result.upload_latencies, 0.99) < 1.7  # The link takes up to 0.3 s.
+    assert result.steps_per_second >= 0.9 * capacity  # Pauses and fixed costs take 3%.
     assert result.refused_upload_count == 0
     assert result.begin_count < 1.3 * len(result.latencies)

@@ -20,6 +20,7 @@ from splittune.server.admission.load import CapacityEstimator, DecayingCount
 _BURST_BACKLOG_ROUNDS = 1.5  # Also the time constant of the rate of admitted steps.
 _MAX_BACKLOG_ROUNDS = 0.5  # With a longer standing queue, acks are late.
 _OVERLOAD_BACKLOG_ROUNDS = 0.3  # Enough to keep rounds full.
+_DEEP_OVERLOAD_BACKLOG_ROUNDS = 0.2  # Devices with reservations then add to it.
 _NO_GRANT_BACKLOG_ROUNDS = 2.0  # This excess would withhold the grant from every ack.
 _MAX_QUEUE_ROUNDS = 4.0
 _CORRECTION_ROUNDS = 4.0  # The backlog converges on the standing queue, since some grants stay unused.
@@ -54,7 +55,8 @@ class AdmissionController:
     @property
     def max_queue_tokens(self) -> float:
         """The queue size from which even an upload with a ticket is refused."""
-        return self._count_steps(_MAX_QUEUE_ROUNDS) * self._capacity.mean_step_tokens
+        capacity = self._capacity
+        return self._count_steps(_MAX_QUEUE_ROUNDS / capacity.slowdown_factor) * capacity.mean_step_tokens
 
     def get_queue_seconds(self, now: float) -> float:
         """Return the work of the uploads that are not yet computed, without its variation within a round."""
@@ -67,15 +69,17 @@ class AdmissionController:
             return 0.0
         return (len(self._return_times) + self._unreserved.get_count(now)) / self._capacity.steps_per_second
 
+    def is_overload_deep(self, now: float) -> bool:
+        return self.get_refused_seconds(now) > 2 * self._capacity.target_round_seconds
+
     def get_wait_seconds(self, now: float) -> float:
         """Return the time until the last slot."""
         return max(0.0, self._last_slot_time - now) if self._has_reservations(now) else 0.0
 
     def get_drain_seconds(self, now: float) -> float:
         """Return the time until the backlog is that of an overload, if no step is admitted."""
-        self._update_buckets(now)
-        excess_count = self._backlog - self._count_steps(_OVERLOAD_BACKLOG_ROUNDS)
-        return max(0.0, excess_count) / self._capacity.steps_per_second
+        max_rounds = _DEEP_OVERLOAD_BACKLOG_ROUNDS if self.is_overload_deep(now) else _OVERLOAD_BACKLOG_ROUNDS
+        return max(0.0, self._backlog - self._count_steps(max_rounds)) / self._capacity.steps_per_second
 
     def count_spare_steps(self, now: float) -> float:
         """Return how many further steps would saturate this server."""

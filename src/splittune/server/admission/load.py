@@ -87,6 +87,7 @@ class CapacityEstimator:
         self.max_round_tokens = sys.maxsize  # See `Engine.max_round_tokens`.
         self.tokens_per_second = 0.0  # While the compute threads work; 0 until measured.
         self.round_token_budget = _FIRST_ROUND_STEP_COUNT * mean_step_tokens
+        self.slowdown_factor = 1.0  # Of the last round. After a loss of CPU time, the median is too late.
         self.server_count = 1
         self.generated_token_ratio = 0.0  # See `Rehearsal.token_ratio`.
         self.round_ack_seconds = 0.0  # From taking a round's steps to their acks.
@@ -103,7 +104,11 @@ class CapacityEstimator:
     @property
     def steps_per_second(self) -> float:
         """The rate of acks if every round is full."""
-        return self._token_rate / (self.mean_step_tokens * (1 + self.generated_token_ratio))
+        return (
+            self.slowdown_factor
+            * self._token_rate
+            / (self.mean_step_tokens * (1 + self.generated_token_ratio))
+        )
 
     def set_initial_speed(self, token_count: int, compute_seconds: float) -> None:
         """Replace all samples with one round that this server computed alone."""
@@ -183,6 +188,7 @@ class CapacityEstimator:
         self.round_token_budget = round(max(token_budget, _MIN_ROUND_STEP_COUNT * self.mean_step_tokens))
 
     def _update_capacity(self) -> None:
+        self.slowdown_factor = 1.0
         limited_rounds = [sample for sample in self._rounds if sample.is_size_limited]
         if 2 * len(limited_rounds) >= len(self._rounds):
             self._token_rate = self._estimate_limited_rate(limited_rounds)
@@ -195,10 +201,10 @@ class CapacityEstimator:
                 for sample in self._rounds
                 if sample.is_saturated and sample.token_count
             )
-            speed, last_round = self.tokens_per_second, self._computed_rounds[-1]
-            if last_round.is_saturated:  # After a loss of CPU time, the queue cannot wait for the median.
-                speed = min(speed, _SPEED_TOLERANCE * last_round.tokens_per_second)
-            self._token_rate = speed * statistics.median_high(duty_cycles)
+            self._token_rate = self.tokens_per_second * statistics.median_high(duty_cycles)
+            if (last_round := self._computed_rounds[-1]).is_saturated:
+                ratio = last_round.tokens_per_second / self.tokens_per_second
+                self.slowdown_factor = min(1.0, _SPEED_TOLERANCE * ratio)
 
     def _estimate_limited_rate(self, rounds: list[_Round]) -> float:
         """A size-limited round can have fewer steps than the pool has servers, so only their sum counts."""

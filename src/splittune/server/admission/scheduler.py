@@ -51,7 +51,7 @@ _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of mem
 _MIN_ACK_DEADLINE_SECONDS = 4.9  # With shorter rounds, the Python client still waits for 5 s.
 _ACK_TIME_MARGIN = 1.5  # A full round takes longer than the median of the recent ones.
 _SATURATED_ROUNDS = 0.15  # A member that was mostly idle can also return the last steps that arrived.
-_DRAIN_ROUNDS = 4.0  # A standing queue lowers the weight so that it drains in this time.
+_DRAIN_ROUNDS = 12.0  # A standing queue lowers the weight so that it drains in this time.
 _LOAD_DECODER = msgspec.msgpack.Decoder(LoadReport)
 
 
@@ -343,7 +343,7 @@ class StepScheduler:
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
         if is_short or now < self._failover_end_time:
             self.queue.sort_steps(lambda times: times.received - times.failover_seconds)
-        elif self._controller.get_refused_seconds(now) > capacity.target_round_seconds:
+        elif self._controller.is_overload_deep(now):
             self.queue.sort_steps(lambda times: times.received)
         else:
             self.queue.sort_steps(lambda times: late_wait_seconds < now - times.received < max_wait_seconds)
