@@ -168,6 +168,7 @@ def test_busy_servers_together_do_not_oversubscribe_a_new_one():
 def test_server_that_devices_cannot_reach_is_only_probed():
     simulation = SchedulingSimulation(SPEEDS)
     simulation.add_devices(0.4 * CAPACITY * INTERVAL_SECONDS, urls=["0", "1"])
+    simulation.warm_up_servers()
     simulation.unreachable_urls.add("2")
     simulation.run_for(10)
     assert 1 <= simulation.run_for(30).unreachable_redirect_count <= 6
