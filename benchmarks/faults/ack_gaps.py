@@ -16,7 +16,8 @@ import numpy as np
 from splittune.operations.verification.device_evidence import list_event_logs
 from splittune.protocol.events import AckEvent, read_events
 
-_BASELINE_SECONDS = 10.0
+_BASELINE_SECONDS = _LATENCY_WINDOW_SECONDS = 10.0
+_ON_TIME_SECONDS = 2.0
 _THROUGHPUT_WINDOW_SECONDS = 3.0
 
 
@@ -25,6 +26,7 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
 
     max_ack_gap_seconds is the longest time without any ack. throughput_recovery_seconds ends when, after
     that gap, a 3 s window has first had 90% of the rate before the first fault, so it is at least 3.
+    min_on_time_fraction is that of the worst 10 s, among the acked steps. Skipped ones lower the rate.
     """
     events = (event for path in list_event_logs(run_directory) for event in read_events(path))
     rows = sorted(
@@ -36,6 +38,10 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
     def compute_rates(end_times: np.ndarray | float, seconds: float) -> np.ndarray:
         counts = [step_counts[np.searchsorted(times, end_times - offset)] for offset in (0, seconds)]
         return (counts[0] - counts[1]) / seconds
+
+    def compute_on_time_fraction(start_time: float) -> float:
+        is_due = (due_times >= start_time) & (due_times < start_time + _LATENCY_WINDOW_SECONDS)
+        return float(np.sum(is_due & (times - due_times <= _ON_TIME_SECONDS)) / max(1, is_due.sum()))
 
     first_fault_time = faults[0][1]
     baseline_rate = compute_rates(first_fault_time, _BASELINE_SECONDS)
@@ -52,6 +58,8 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
         recovered_ends = window_ends[
             compute_rates(window_ends, _THROUGHPUT_WINDOW_SECONDS) >= 0.9 * baseline_rate
         ]
+        last_start_time = max(start_time, end_time - _LATENCY_WINDOW_SECONDS) - _ON_TIME_SECONDS
+        window_starts = np.arange(start_time - _ON_TIME_SECONDS, last_start_time + 0.1, 0.5)
         results.append(
             {
                 "fault": name,
@@ -61,6 +69,7 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
                 if len(recovered_ends)
                 else None,
                 "max_ack_latency_seconds": round((times - due_times)[is_inside].max(initial=0), 2),
+                "min_on_time_fraction": round(min(map(compute_on_time_fraction, window_starts)), 3),
                 "steps_per_second": round(compute_rates(end_time, end_time - start_time), 1),
             }
         )

@@ -2,17 +2,18 @@
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
-from splittune.emulation.pool.processes import ProcessGroup
+from splittune.emulation.pool.processes import ProcessGroup, pin_to_cores
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
 from splittune.operations.verification.report import Report
@@ -26,6 +27,8 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--job-directory", type=Path, help="default: the tests' tiny model")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="of each server")
+    parser.add_argument("--zones", type=int, default=1)
+    parser.add_argument("--etcd-cores", type=int, default=0, help="that no server uses")
     parser.add_argument("--devices", type=int, default=100)
     parser.add_argument("--rate", type=float, default=100.0, help="offered steps a second")
     parser.add_argument("--load-generator", action="store_true", help="use precomputed activations")
@@ -47,44 +50,55 @@ class LoadedPool:
 
 
 @contextmanager
-def start_loaded_pool(arguments: argparse.Namespace, duration_seconds: float) -> Iterator[LoadedPool]:
-    """Yield once the first step is committed."""
-    with tempfile.TemporaryDirectory(prefix="splittune-") as name:
+def open_pool(arguments: argparse.Namespace) -> Iterator[tuple[Path, EtcdCluster, LocalPool]]:
+    """Yield the run's directory, a running etcd, and a pool whose servers are not started."""
+    with tempfile.TemporaryDirectory(prefix="splittune-") as name, ExitStack() as stack:
         directory = Path(name)
         job = JobDirectory(arguments.job_directory or directory / "job")
         if not arguments.job_directory:
             copy_tiny_job(job.path)
-        with (
-            EtcdCluster(directory / "etcd", member_count=3) as etcd,
-            LocalPool(
-                job,
-                directory / "pool",
-                server_count=arguments.servers,
-                thread_count=arguments.threads,
-                etcd_endpoints=etcd.endpoints,
-                is_temporary=True,
-            ) as pool,
-            OperatorClient(pool.urls, pool.operator_credential) as client,
-            ProcessGroup() as group,
-        ):
-            pool.start_servers()
-            mean_step_tokens = job.load_settings().device.mean_step_tokens
-            client.execute_command(
-                SetTokenBudget(int(2 * arguments.rate * duration_seconds * mean_step_tokens))
-            )
-            command = [
-                *(*SPLITTUNE_COMMAND, "fleet", "--json"),
-                *(f"--url={url}" for url in pool.urls),
-                f"--job-directory={job.path}",
-                f"--output-directory={directory}",
-                f"--devices={arguments.devices}",
-                f"--rate={arguments.rate}",
-                f"--duration-seconds={duration_seconds}",
-                *(["--load-generator"] if arguments.load_generator else []),
-            ]
-            fleet = group.start_process(command, stdout=subprocess.PIPE)
-            while not client.get_version().step_count:
-                if fleet.poll() is not None:
-                    raise RuntimeError(f"the fleet exited with code {fleet.returncode} before its first step")
-                time.sleep(0.2)
-            yield LoadedPool(directory, etcd, pool, client, fleet)
+        cores = sorted(os.sched_getaffinity(0))
+        with pin_to_cores(cores[: arguments.etcd_cores]):
+            etcd = stack.enter_context(EtcdCluster(directory / "etcd", member_count=3))
+        stack.enter_context(pin_to_cores(cores[arguments.etcd_cores :]))
+        pool = LocalPool(
+            job,
+            directory / "pool",
+            server_count=arguments.servers,
+            thread_count=arguments.threads,
+            etcd_endpoints=etcd.endpoints,
+            is_temporary=True,
+        )
+        for index, server in enumerate(pool.servers if arguments.zones > 1 else ()):
+            server.zone = f"zone-{index % arguments.zones}"
+        yield directory, etcd, stack.enter_context(pool)
+
+
+@contextmanager
+def start_loaded_pool(arguments: argparse.Namespace, duration_seconds: float) -> Iterator[LoadedPool]:
+    """Yield once the first step is committed."""
+    with (
+        open_pool(arguments) as (directory, etcd, pool),
+        OperatorClient(pool.urls, pool.operator_credential) as client,
+        ProcessGroup() as group,
+    ):
+        job = pool.job
+        pool.start_servers()
+        mean_step_tokens = job.load_settings().device.mean_step_tokens
+        client.execute_command(SetTokenBudget(int(2 * arguments.rate * duration_seconds * mean_step_tokens)))
+        command = [
+            *(*SPLITTUNE_COMMAND, "fleet", "--json"),
+            *(f"--url={url}" for url in pool.urls),
+            f"--job-directory={job.path}",
+            f"--output-directory={directory}",
+            f"--devices={arguments.devices}",
+            f"--rate={arguments.rate}",
+            f"--duration-seconds={duration_seconds}",
+            *(["--load-generator"] if arguments.load_generator else []),
+        ]
+        fleet = group.start_process(command, stdout=subprocess.PIPE)
+        while not client.get_version().step_count:
+            if fleet.poll() is not None:
+                raise RuntimeError(f"the fleet exited with code {fleet.returncode} before its first step")
+            time.sleep(0.2)
+        yield LoadedPool(directory, etcd, pool, client, fleet)

@@ -4,7 +4,7 @@ import asyncio
 import contextvars
 import hashlib
 import random
-from collections import Counter, deque
+from collections import Counter
 
 from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
@@ -51,7 +51,6 @@ class StepQueue:
         self.steps = []
         self.has_steps = asyncio.Event()
         self.scored_version = 0
-        self.last_takes = deque(maxlen=2)
         self.last_report = None
 
     async def wait_for_steps(self):
@@ -61,7 +60,6 @@ class StepQueue:
         steps, self.steps = self.steps, []
         self.has_steps.clear()
         self.scored_version = scored_version
-        self.last_takes.append(steps)
         return steps
 
     def take_more_steps(self, max_token_count):
@@ -70,7 +68,6 @@ class StepQueue:
             steps.append(self.steps.pop(0))
         if not self.steps:
             self.has_steps.clear()
-        self.last_takes[-1] = self.last_takes[-1] + steps
         return steps
 
     def has_backlog(self, round_count, taken_token_count=0):

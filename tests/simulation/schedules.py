@@ -11,6 +11,7 @@ from itertools import combinations, permutations, product
 from unittest import mock
 
 from splittune.protocol.durability import get_attainable_policy, is_durable
+from splittune.replication.cluster import heartbeats
 from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
@@ -337,7 +338,11 @@ def run_schedule(seed):
         await simulation.check_promises()
 
     # With small segments, the faults also hit the deletion and the repair of the step history's copies.
-    with use_small_segments(8) if seed % 17 < 8 else nullcontext():
+    # In every second block of 1,600 seeds, four servers are enough to use relays.
+    with (
+        use_small_segments(8) if seed % 17 < 8 else nullcontext(),
+        mock.patch.object(heartbeats, "MAX_DIRECT_PEER_COUNT", 2) if seed // 1600 % 2 else nullcontext(),
+    ):
         simulation.run(inject_faults)
     return simulation
 

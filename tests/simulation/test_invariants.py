@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import dataclasses
 from itertools import product
 
 import pytest
@@ -26,6 +27,7 @@ from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import PoolMismatchError
 from splittune.replication.member import Member
 from splittune.replication.membership import decision as membership
+from splittune.replication.rounds import commit as commit_module
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.plan import StepSelection
@@ -92,11 +94,15 @@ def vote_before_round_is_durable(monkeypatch):
 
 
 def skip_snapshot_after_regrouping(monkeypatch):
-    def run_commit(original, commit, result):
-        commit._has_same_holders = commit._record.version > 0
-        return original(commit, result)
+    def plan_storage(original, record, tile_sizes):
+        storage = original(record, tile_sizes)
+        return (
+            dataclasses.replace(storage, watermark=record.get_next_watermark(), continues_log=True)
+            if record.version
+            else storage
+        )
 
-    wrap_method(monkeypatch, RoundCommit, "run", run_commit)
+    wrap_method(monkeypatch, commit_module, "plan_storage", plan_storage)
     monkeypatch.setattr(LogCoverage, "has_all_pieces", lambda *_, **__: True)
 
 

@@ -9,7 +9,7 @@ import pytest
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.control import SetPaused, SetRevoked, SetTokenBudget
 from splittune.replication.interface import PoolUnavailableError
-from splittune.replication.member import Member
+from splittune.replication.membership.departure import Departure
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS, TILE_COUNT, SimulatedTrainer
 
@@ -298,8 +298,8 @@ def test_exit_during_a_write_of_the_weights_leaves_each_tile_at_its_stated_versi
     simulation, exit_event = Simulation(90, server_count=4), asyncio.Event()
     add_updates = SimulatedTrainer._add_updates
 
-    async def wait_for_exit(member):
-        await (exit_event if member is simulation.processes["s0"].member else asyncio.Event()).wait()
+    async def wait_for_exit(departure):
+        await (exit_event if departure._context.info.member_id == "s0" else asyncio.Event()).wait()
 
     async def exit_during_write(trainer, updates):
         if updates and trainer.process.name == "s0":
@@ -323,5 +323,5 @@ def test_exit_during_a_write_of_the_weights_leaves_each_tile_at_its_stated_versi
         versions = process.member._context.replica.part_versions
         assert process.trainer.weights == [expected_weights[versions[i]][i] for i in range(TILE_COUNT)]
 
-    monkeypatch.setattr(Member, "_hand_over_copies", wait_for_exit)
+    monkeypatch.setattr(Departure, "hand_over_copies", wait_for_exit)
     simulation.run(exit_member)

@@ -7,7 +7,7 @@ import pytest
 from tests.simulation.schedules import run_schedule
 
 
-@pytest.mark.parametrize("first_seed", [*range(0, 450, 25), 800])
+@pytest.mark.parametrize("first_seed", [*range(0, 450, 25), 800, 1600])
 def test_promises_hold_under_random_faults(first_seed):
     fault_counts = Counter()
     for seed in range(first_seed, first_seed + 25):

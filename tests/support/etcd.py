@@ -17,6 +17,11 @@ from splittune.common.secrets import create_secrets
 from splittune.replication.adapters.metadata.etcd import EtcdSettings
 
 _READY_TIMEOUT_SECONDS = 120
+_ELECTION_VARIABLES = dict(
+    line.split("=")
+    for line in (Path(__file__).parents[2] / "deploy/etcd.env").read_text().splitlines()
+    if line.startswith(("ETCD_PRE_VOTE", "ETCD_ELECTION_TIMEOUT", "ETCD_HEARTBEAT_INTERVAL"))
+)
 
 
 @dataclass
@@ -103,7 +108,7 @@ class EtcdCluster:
         if self.certificate_path:
             command += [f"--cert-file={self.certificate_path}", f"--key-file={self.certificate_path}"]
             command += ["--client-cert-auth", f"--trusted-ca-file={self.ca_certificate_path}"]
-        environment = os.environ | {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
+        environment = _ELECTION_VARIABLES | os.environ | {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
         with member.log_path.open("ab") as log:
             member.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 

@@ -6,6 +6,7 @@ from splittune.common.concurrency import ChangeSignal
 from splittune.replication.cluster.activity import ActivityMonitor
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.cluster.pool_view import PoolView
+from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import MemberInfo, MemberSettings, StepSource
@@ -30,3 +31,8 @@ class MemberContext:
     committed_log: CommittedLog
     log_writer: LogWriter
     history: StepHistory
+
+    def get_coverages(self) -> dict[str, LogCoverage]:
+        """Return what the logs of this server and of its reachable peers contain, by member id."""
+        coverages = {key: peer.log_coverage for key, peer in self.peers.get_heartbeats().items()}
+        return coverages | {self.info.member_id: self.committed_log.get_coverage(self.view.record)}

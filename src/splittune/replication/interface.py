@@ -26,7 +26,7 @@ class PoolMismatchError(SplittuneError):
     """The metadata store is behind this member's data, or names another pool or job."""
 
 
-class MemberInfo(msgspec.Struct, frozen=True, kw_only=True):
+class MemberInfo(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     member_id: str  # Stable across restarts.
     incarnation: str  # Random for each process start.
     peer_address: str

@@ -92,7 +92,7 @@ def test_refusals_survive_a_kill_after_the_last_poll_of_an_outage(tmp_path, monk
             def build_publisher(info):
                 registry, own_refusals = ServerRegistry(store), refusals[info.member_id]
 
-                async def poll_peers():
+                async def poll_peers(max_distance):
                     reports = {name: value.build_report() for name, value in refusals.items()}
                     own_refusals.observe_reports(reports, registry.get_refusal_counts())
                     has_polled.set()

@@ -144,6 +144,8 @@ def test_restart_without_one_disk_does_not_wait_for_the_repair(slow_copies):
         await simulation.wait_for_acks(30)
         await wait_for_three_copies(simulation)
         destroy_server(simulation, list_holders(simulation, 0)[0])
+        for disk in simulation.disks.values():  # Otherwise the power loss brings deleted copies back.
+            disk.synced_files = {name: data for name, data in disk.synced_files.items() if name in disk.files}
         restart_pool(simulation)
         epoch = simulation.record.epoch
         await simulation.wait_until(lambda: simulation.record.commit_epoch > epoch)

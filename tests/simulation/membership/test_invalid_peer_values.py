@@ -42,7 +42,7 @@ def test_extreme_heartbeat_values_end_no_server():
         for heartbeat in iterate_variants(peers.get_heartbeats()["s3"]):
             peers._dispatch_message(heartbeat, b"")
             # No time passes, so s4 is still a holder, and the copies are counted from the heartbeats.
-            peers._expire_heartbeats("s4")
+            peers.heartbeats.expire_address("s4")
             assert simulation.processes["s0"].member.get_status().copy_count <= 3
         for heartbeat in iterate_variants(peers.get_heartbeats()["s2"]):
             peers.send_message(["s0", "s1"], heartbeat)

@@ -95,9 +95,9 @@ def test_heartbeats_of_departed_servers_are_forgotten():
         heartbeat = peers.get_heartbeats()["s1"]
         for index in range(20):
             info = replace(heartbeat.info, member_id=f"departed-{index}")
-            peers._store_heartbeat(replace(heartbeat, info=info, is_eligible=False))
+            peers.heartbeats.receive_heartbeat(replace(heartbeat, info=info, is_eligible=False))
             await asyncio.sleep(1)
-        assert len(peers._heartbeats) == 3
+        assert len(peers.heartbeats._peers) == 2
 
 
 def test_server_outside_a_working_pool_names_the_cause():

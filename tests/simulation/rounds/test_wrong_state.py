@@ -53,7 +53,7 @@ async def corrupt_weight(simulation, name, value):
     process = simulation.processes[name]
     await process.member.execute_command(SetPaused(True))
     await asyncio.sleep(1)
-    command = process.create_task(process.member._runner._commit_commands([SetPaused(False)]))
+    command = process.create_task(process.member._runner.commit_commands([SetPaused(False)]))
     await command
     async with process.member.hold_version():
         process.trainer.weights[1] = (process.trainer.weights[1][0], value)

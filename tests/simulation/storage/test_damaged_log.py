@@ -47,7 +47,10 @@ def test_damaged_snapshot_does_not_count_towards_the_watermark(blocked_names):
     async def lose_two_disks_during_the_repair():
         blocked_names.update(["s0", "s1"])
         await simulation.wait_until(lambda: count_snapshots("s2") == count_snapshots("s3") == 2)
+        simulation.is_idle = True
+        await asyncio.sleep(1)  # Without the last round, s0 would need a snapshot too.
         simulation.cut_power(simulation.names)
+        simulation.is_idle = False
         corrupt_log(simulation, "s3")
         blocked_names.symmetric_difference_update(["s1", "s3"])
         restart_pool(simulation)

@@ -219,8 +219,8 @@ def test_resumed_member_withholds_the_acks_of_a_round_that_lacks_copies(monkeypa
         simulation.start_server("s0")
         await simulation.wait_until(lambda: simulation.record.lacks_copies, 30)
         simulation.cut_power(["s0"])
-        process = max(others, key=lambda process: sum(map(len, process.queue.last_takes)))
-        steps = [step for steps in process.queue.last_takes for step in steps if not step.outcome.done()]
+        process = next(process for process in others if process.attempts[0].computation)
+        steps = [step for step in process.attempts[0].computation.steps if not step.outcome.done()]
         process.resume()
         await simulation.wait_until(lambda: process.replica_version == simulation.record.version, 10)
         assert steps and simulation.record.lacks_copies

@@ -14,7 +14,7 @@ from splittune.replication.storage import log_writer
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import SimulatedDisk
 from tests.simulation.schedules import run_schedule
-from tests.simulation.test_scenarios import restart_pool, run_after_warm_up
+from tests.simulation.test_scenarios import measure_commit_gap, restart_pool, run_after_warm_up
 
 
 @pytest.fixture
@@ -86,6 +86,21 @@ def test_log_is_bounded_while_snapshots_are_slower_than_rounds(peak_counts, full
         await simulation.wait_until(lambda: simulation.record.version > 100)
 
     check_bound(simulation, peak_counts)
+
+
+def test_slow_snapshot_delays_several_rounds_a_little_instead_of_one_for_long(no_spare_space, monkeypatch):
+    simulation, write_file = Simulation(5, server_count=1, min_round_seconds=0.1), SimulatedDisk.write
+
+    async def write_slowly(disk, name, offset, buffers):
+        await asyncio.sleep(0.5 * (name.startswith("snapshot") and offset > 0))
+        await write_file(disk, name, offset, buffers)
+
+    @run_after_warm_up(simulation)
+    async def commit_rounds():
+        monkeypatch.setattr(SimulatedDisk, "write", write_slowly)
+        monkeypatch.setattr(blob_file, "_WRITE_SIZE_BYTES", 1)
+        monkeypatch.setattr(log_writer, "_EXPORTED_PART_COUNT", 1)
+        assert await measure_commit_gap(simulation, 15) < 1.3  # A snapshot takes 3.5 s.
 
 
 def test_log_is_bounded_if_a_new_epoch_abandons_the_awaited_snapshot(

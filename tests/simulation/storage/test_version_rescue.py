@@ -118,7 +118,7 @@ def test_snapshot_is_still_served_after_its_rewrite_has_failed(is_abandoned):
         with nullcontext() if is_abandoned else pytest.raises(OSError, match="No space"):
             assert not await context.log_writer.write_snapshot(entry, parts, lambda: not is_abandoned)
 
-        assert not context.committed_log.is_intact(entry)
+        assert not context.committed_log.is_intact(entry, simulation.record)
         for part in parts:
             delta = await context.committed_log.read_delta(record, part, None)
             assert delta and delta.state == await context.replica.export_part(part)
@@ -138,7 +138,9 @@ def test_snapshot_of_the_own_tiles_does_not_replace_the_whole_version():
         for process in simulation.processes.values():
             entry = LogEntry(EntryKind.SNAPSHOT, record.epoch, record.version + 1)
             context = process.member._context
-            context.log_writer.submit_snapshot(entry, context.committed_log._list_own_parts(record))
+            context.log_writer.submit_snapshot(
+                entry, record.list_held_parts(process.name, process.trainer.tile_sizes)
+            )
         await asyncio.sleep(0.2)
         assert all(map(set.issubset, copies, list_real_copies(simulation)))
         simulation.is_idle = False
@@ -284,15 +286,12 @@ def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(monkeyp
             simulation.kill_process("s0")
         await simulation.wait_until(lambda: simulation.record.commit_epoch > epoch)
         await asyncio.sleep(0.2)  # For the truncation of the logs.
-        assert len(simulation.record.holders) == 3 + has_same_holders
+        assert len(simulation.record.members) == 3 + has_same_holders
         assert count_real_copies(simulation) >= 3
         monkeypatch.undo()
         restart_without_disks(simulation, ["s1", "s2"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The first commit with new holders waits for their snapshots."
-)
 @pytest.mark.parametrize("server_count", [4, 6])
 def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch, server_count):
     simulation = Simulation(6, server_count=server_count, lag_timeout_seconds=60)

@@ -479,7 +479,7 @@ def _includes_report(manifest: Manifest, report: LogReport) -> bool:
 def _is_outdated(report: LogReport, latest: Manifest, parent: Manifest | None) -> bool:
     """Return whether report does not know the process that was its member in one of those rounds."""
     return any(
-        manifest.start_ids[rank] not in report.start_ids
+        manifest.start_ids[rank] not in {b"", *report.start_ids}
         if manifest.start_ids
         else manifest is parent and not report.entries
         for manifest in filter(None, (latest, parent))

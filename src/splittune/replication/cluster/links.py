@@ -26,8 +26,9 @@ class LinkMonitor:
         self._links: dict[MemberInfo, _Link] = {}
         self._update_time = -math.inf
 
-    def is_confirmed(self, peer: MemberInfo) -> bool:
-        return peer in self._links and self._links[peer].unanswered_seconds <= self._timeout_seconds
+    def get_confirmed_peers(self) -> set[MemberInfo]:
+        timeout_seconds = self._timeout_seconds
+        return {peer for peer, link in self._links.items() if link.unanswered_seconds <= timeout_seconds}
 
     def start_probes(
         self, peers: Iterable[MemberInfo], now: float, interval_seconds: float

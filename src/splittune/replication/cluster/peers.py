@@ -1,8 +1,7 @@
-"""Messaging between members: heartbeats, round mailboxes and requests."""
+"""Messaging between members: round mailboxes, requests and probes."""
 
 import asyncio
 import logging
-import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
@@ -12,6 +11,7 @@ import msgspec
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all
 from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.cluster.heartbeats import MAX_REQUEST_COUNT, HeartbeatExchange
 from splittune.replication.cluster.links import LinkMonitor
 from splittune.replication.cluster.pings import PING_QUERY, PingMonitor
 from splittune.replication.cluster.pool_view import PoolView
@@ -21,6 +21,7 @@ from splittune.replication.formats.peer_messages import (
     FetchHistoryInventory,
     FetchManifest,
     Heartbeat,
+    HeartbeatDigest,
     HistoryProbe,
     LinkProbe,
     PeerMessage,
@@ -84,14 +85,16 @@ class Peers:
         self.links = LinkMonitor(
             settings.lag_timeout_seconds / 3
         )  # It ends before a round counts as stalled.
+        self.heartbeats = HeartbeatExchange(
+            info, settings.peer_timeout_seconds, view, self.membership_signal, self.send_message
+        )
+        self.get_heartbeats = self.heartbeats.get_heartbeats
         self._network = network
         self._info = info
         self._settings = settings
         self._view = view
         self._activity = activity
         self._signal = signal
-        self._heartbeats: dict[str, tuple[float, Heartbeat]] = {}
-        self._leaving_heartbeats: dict[str, tuple[float, Heartbeat]] = {}
         self._mailboxes: dict[tuple[int, int], Mailbox] = {}
         self._oldest_position = (0, 0)
         self._requests: asyncio.Queue[Request] = asyncio.Queue(_REQUEST_QUEUE_SIZE)
@@ -99,29 +102,15 @@ class Peers:
         self._request_count = 0
         self._pending_requests: dict[str, _PendingRequest] = {}
         self._other_history_addresses: set[str] = set()
+        self._last_probed_address = ""
         network.set_receiver(self._receive_message)
-        network.set_failure_handler(self._expire_heartbeats)
+        network.set_failure_handler(self.heartbeats.expire_address)
 
     @property
     def is_pool_replaced(self) -> bool:
         """Whether the last answers from most members' addresses were of another history (journal/0505)."""
         addresses = {member.peer_address for member in self._view.record.members}
         return 2 * len(addresses & self._other_history_addresses) > len(addresses)
-
-    def get_heartbeats(self, timeout_fraction: float = 1.0) -> dict[str, Heartbeat]:
-        """Return the last heartbeat of each peer heard within timeout_fraction of the peer timeout."""
-        oldest_time = get_time() - timeout_fraction * self._settings.peer_timeout_seconds
-        return {key: heartbeat for key, (time, heartbeat) in self._heartbeats.items() if time > oldest_time}
-
-    def get_leaving_heartbeats(self, oldest_time: float = -math.inf) -> dict[str, Heartbeat]:
-        """Return the last heartbeat of each peer heard in a planned stop after oldest_time."""
-        return {key: peer for key, (time, peer) in self._leaving_heartbeats.items() if time > oldest_time}
-
-    def get_next_expiry_time(self) -> float:
-        """Return when the next peer counts as failed unless it is heard again."""
-        now, timeout_seconds = get_time(), self._settings.peer_timeout_seconds
-        times = (time for time, _ in self._heartbeats.values() if time > now - timeout_seconds)
-        return min(times, default=now) + timeout_seconds
 
     def send_message(
         self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"", priority: int = 0
@@ -143,7 +132,10 @@ class Peers:
         members = self._view.record.members
         silent_addresses = {m.peer_address for m in members} - {p.peer_address for p in (self._info, *peers)}
         if 2 * len(silent_addresses) > len(members):
-            for address in sorted(silent_addresses - self._other_history_addresses):
+            addresses = silent_addresses - self._other_history_addresses
+            order = sorted(addresses, key=lambda key: (key <= self._last_probed_address, key))
+            for address in order[:MAX_REQUEST_COUNT]:
+                self._last_probed_address = address
                 self.send_message([address], HistoryProbe(address, self._info.peer_address))
 
     def get_mailbox(self, epoch: int, version: int) -> Mailbox:
@@ -213,40 +205,6 @@ class Peers:
         else:
             self._other_history_addresses.add(probe.probed_address)
 
-    def _store_heartbeat(self, heartbeat: Heartbeat) -> None:
-        self._other_history_addresses.discard(heartbeat.info.peer_address)
-        if successor := self._view.find_successor(heartbeat.info):
-            self.send_message([heartbeat.info.peer_address], Replacement(successor))
-        now = get_time()
-        time, previous = self._heartbeats.get(heartbeat.info.member_id, (-math.inf, heartbeat))
-        is_new = now - time >= self._settings.peer_timeout_seconds
-        if is_new:
-            self._heartbeats = {key: self._heartbeats[key] for key in self.get_heartbeats()}
-        elif heartbeat.info.peer_address != previous.info.peer_address and (
-            self._view.is_registered(previous.info)
-            or (previous.info in self._view.record.members and previous.epoch > heartbeat.epoch)
-        ):
-            return  # It is from a replaced process that has not exited yet.
-        self._heartbeats[heartbeat.info.member_id] = (now, heartbeat)
-        if heartbeat.is_leaving:
-            self._leaving_heartbeats[heartbeat.info.member_id] = (now, heartbeat)
-        else:
-            self._leaving_heartbeats.pop(heartbeat.info.member_id, None)
-        if (
-            is_new
-            or heartbeat.reachable_member_ids != previous.reachable_member_ids
-            or heartbeat.failed_epoch != previous.failed_epoch
-            or heartbeat.is_leaving != previous.is_leaving
-            or heartbeat.peer_timeout_seconds != previous.peer_timeout_seconds
-        ):
-            self.membership_signal.notify()
-
-    def _expire_heartbeats(self, address: str) -> None:
-        for member_id, heartbeat in self.get_heartbeats().items():
-            if heartbeat.info.peer_address == address:
-                del self._heartbeats[member_id]
-                self.membership_signal.notify()
-
     def _receive_message(self, header: bytes, body: Buffer) -> None:
         try:
             envelope = _decoder.decode(header)
@@ -258,7 +216,9 @@ class Peers:
                 self._handle_history_probe(envelope.message)
             return
         match message := envelope.message:
-            case Heartbeat() if self._view.is_of_other_history(message.info, envelope.last_commit):
+            case Heartbeat(info=info) | HeartbeatDigest(relay=info) if self._view.is_of_other_history(
+                info, envelope.last_commit
+            ):
                 pass
             case Reply() if (reply := self._replies.get(message.request_id)) and not reply.done():
                 reply.set_result((body, envelope.last_commit) if message.is_found else None)
@@ -276,8 +236,10 @@ class Peers:
                 if message.topic not in (Topic.PROPOSAL, Topic.ADMISSION):
                     self._activity.record_progress()
             case Heartbeat() if message.info.member_id != self._info.member_id:
-                self._store_heartbeat(message)
-                self._view.observe_epoch(message.epoch)
+                self._other_history_addresses.discard(message.info.peer_address)
+                self.heartbeats.receive_heartbeat(message)
+            case HeartbeatDigest():
+                self.heartbeats.receive_digest(message)
             case LinkProbe(is_reply=False):
                 self._send_probe(message.sender, is_reply=True)
             case LinkProbe():

@@ -10,6 +10,7 @@ If it cannot reach the store, its peers report that registration to it.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 from collections import deque
@@ -18,10 +19,11 @@ from dataclasses import dataclass
 
 import msgspec
 
-from splittune.common.concurrency import ChangeSignal, get_time
+from splittune.common.concurrency import ChangeSignal, cancel_tasks, get_time
 from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.pool_record import (
     POOL_KEY,
+    POOL_PREFIX,
     PROBE_PREFIX,
     REGISTRY_PREFIX,
     LostCommitError,
@@ -36,9 +38,12 @@ POLL_INTERVAL_SECONDS = 0.5
 _MIN_CONTACT_TIMEOUT_SECONDS = 3.0
 _MAX_PUBLISH_INTERVAL_SECONDS = 60.0  # Reveals a store that can only be read.
 # Expiry counts this member's successful polls, so an outage of the store expires nobody.
-_EXPIRY_POLL_COUNT = 5
+_EXPIRY_INTERVAL_COUNT = 5
+_MAX_HEARTBEATS_PER_POLL = 24  # Of all servers together. Each poll transfers them.
 _MAX_EQUIVALENT_RECORD_COUNT = 16
 _SETTLED_POLL_COUNT = 3
+_SWAP_REPEAT_INTERVAL_SECONDS = 0.1
+_SWAP_REPEAT_SECONDS = 1.9  # An election of etcd's leader takes up to 2 s with etcd's default settings.
 _logger = logging.getLogger(__name__)
 
 
@@ -47,6 +52,7 @@ class Registration(msgspec.Struct, frozen=True):
     heartbeat_count: int
 
 
+@functools.lru_cache(1024)
 def decode_registration(value: bytes | None) -> Registration | None:
     """Return None if value is absent or malformed. A running server then writes its registration again."""
     try:
@@ -81,11 +87,12 @@ class PoolView:
         self.full_store_error = ""  # Why the last poll could not write, if the store is full.
         self.predecessor: MemberInfo | None = None  # The result of `check_member_id_unused`.
         self._metadata = metadata
+        self._decode_record = functools.lru_cache(1)(decode_record)
         self._info = info
         self._signal = signal
         self._registry: dict[str, _RegistryEntry] = {}
         self._poll_count = 0
-        self._connected_at_poll_count = 0
+        self._connected_at_poll_count = self._publish_poll_count = 0
         self._contact_time: float | None = None
         self._has_logged_failure = False  # Since the last contact.
         self._announced_epoch = 0
@@ -154,13 +161,13 @@ class PoolView:
         ):
             self._successor = successor
 
-    def get_live_member_ids(self) -> frozenset[str]:
+    def list_live_servers(self) -> list[MemberInfo]:
         """Return the servers that were recently heard, or whose heartbeat in the store has not expired."""
-        return frozenset(
-            member_id
-            for member_id, entry in self._registry.items()
-            if self._poll_count - entry.changed_at_poll_count < _EXPIRY_POLL_COUNT
-        )
+        min_count = self._poll_count - _EXPIRY_INTERVAL_COUNT * self._get_heartbeat_poll_count()
+        return [e.registration.info for e in self._registry.values() if e.changed_at_poll_count > min_count]
+
+    def get_live_member_ids(self) -> frozenset[str]:
+        return frozenset(info.member_id for info in self.list_live_servers())
 
     def is_version_current(self, version: int | None) -> bool:
         """Return whether only empty rounds are known to have followed version."""
@@ -213,6 +220,9 @@ class PoolView:
             self._announced_epoch = epoch
             self._signal.notify()
 
+    async def wait_for_change(self, record: PoolRecord, timeout_seconds: float | None = None) -> None:
+        await self._signal.wait_until(lambda: self.record is not record, timeout_seconds)
+
     async def read_record(self) -> PoolRecord:
         """Read the record linearizably. Raises PoolMismatchError if the store lost a change."""
         known = self.record
@@ -229,18 +239,21 @@ class PoolView:
         return record
 
     async def swap_record(self, expected: PoolRecord, record: PoolRecord) -> bool:
-        """Replace expected with record. Raises MetadataUnavailableError if the outcome is unknown."""
+        """Replace expected with record, and return whether the store then holds record.
+
+        Raises MetadataUnavailableError if the outcome is unknown. After False, a later record may already
+        have followed record.
+        """
         value = encode_record(record)
         try:
-            is_swapped = await self._metadata.compare_and_swap(POOL_KEY, encode_record(expected), value)
+            is_swapped = await _swap_repeatedly(self._metadata, encode_record(expected), value)
         except (MetadataUnavailableError, asyncio.CancelledError):  # An eviction can precede the timeout.
             self._failed_swap_bytes = len(value)
             raise
         if is_swapped:
             self.observe_record(record)
             return True
-        await self.read_record()
-        return False
+        return await self.read_record() == record
 
     async def poll_forever(self, get_connectivity: Callable[[], Connectivity]) -> None:
         """Publish this member's heartbeat, and follow the registry and the record."""
@@ -249,17 +262,17 @@ class PoolView:
             if self._successor:
                 raise _build_replacement_error(self._successor)
             self._announced_epoch = 0
+            if is_due := get_time() >= next_poll_time:
+                next_poll_time = get_time() + POLL_INTERVAL_SECONDS
             try:
-                await self._poll_record()
+                values = await self._poll_record()
                 await self._repeat_failed_swap()
-                if get_time() >= next_poll_time:
-                    next_poll_time = get_time() + POLL_INTERVAL_SECONDS
-                    await self._poll_registry(get_connectivity())
+                if is_due:
+                    await self._update_registry(values, get_connectivity())
                     self.full_store_error = ""
             except MetadataUnavailableError as error:
                 self._next_publish_time = -math.inf
                 self.full_store_error = str(error) if isinstance(error, MetadataFullError) else ""
-                next_poll_time = get_time() + POLL_INTERVAL_SECONDS
                 if not self._has_logged_failure:
                     _logger.warning("%s", error)
                 self._has_logged_failure = True
@@ -271,11 +284,13 @@ class PoolView:
     async def deregister_member(self) -> None:
         await self._metadata.delete(REGISTRY_PREFIX + self._info.member_id)
 
-    async def _poll_record(self) -> None:
-        """Follow the record with reads that may be stale. Only a linearizable read can prove a rollback."""
-        known = self.record
-        value = (await self._metadata.get_prefix(POOL_KEY)).get(POOL_KEY)
-        record = None if value is None else decode_record(value)
+    async def _poll_record(self) -> dict[str, bytes]:
+        """Follow the record with a read that may be stale, and return all keys of that read.
+
+        Only a linearizable read can prove a rollback.
+        """
+        known, values = self.record, await self._metadata.get_prefix(POOL_PREFIX)
+        record = self._decode_record(values[POOL_KEY]) if POOL_KEY in values else None
         if (
             record is not None
             and record.pool_id == known.pool_id
@@ -285,6 +300,7 @@ class PoolView:
             self.observe_record(record)
         else:
             await self.read_record()
+        return values
 
     async def _repeat_failed_swap(self) -> None:
         """Send a swap of the same size that cannot match. A path may lose only requests above its MTU."""
@@ -292,14 +308,16 @@ class PoolView:
             await self._metadata.compare_and_swap(PROBE_PREFIX + self._info.member_id, value, value)
             self._failed_swap_bytes = 0
 
-    async def _poll_registry(self, connectivity: Connectivity) -> None:
+    async def _update_registry(self, values: dict[str, bytes], connectivity: Connectivity) -> None:
         member_id = self._info.member_id
-        probe = (await self._metadata.get_prefix(PROBE_PREFIX)).get(PROBE_PREFIX + member_id)
+        probe = values.get(PROBE_PREFIX + member_id)
         is_due = probe != self._probe or get_time() >= self._next_publish_time
-        if is_due or not connectivity.is_healthy or not self.is_registered(self._info):
-            await self._publish_registration()
+        if self._poll_count >= self._publish_poll_count + self._get_heartbeat_poll_count():
+            is_due |= not connectivity.is_healthy
+        if is_due or not self.is_registered(self._info):
+            values[REGISTRY_PREFIX + member_id] = await self._publish_registration()
+            self._publish_poll_count = self._poll_count
             self._probe, self._next_publish_time = probe, get_time() + _MAX_PUBLISH_INTERVAL_SECONDS
-        values = await self._metadata.get_prefix(REGISTRY_PREFIX)
         if not self.is_connected:
             self._connected_at_poll_count = self._poll_count
             if self._contact_time is not None:
@@ -310,7 +328,8 @@ class PoolView:
         if self._poll_count - self._connected_at_poll_count == _SETTLED_POLL_COUNT:
             self._signal.notify()
         previous_registry, self._registry = self._registry, {}
-        for registration in filter(None, (decode_registration(values[key]) for key in sorted(values))):
+        keys = sorted(key for key in values if key.startswith(REGISTRY_PREFIX))
+        for registration in filter(None, (decode_registration(values[key]) for key in keys)):
             key = registration.info.member_id
             entry = previous_registry.get(key) or _RegistryEntry(registration, self._poll_count)
             if entry.registration != registration:
@@ -319,8 +338,12 @@ class PoolView:
                 entry.changed_at_poll_count = self._poll_count
             self._registry[key] = entry
 
-    async def _publish_registration(self) -> None:
-        """Raises PoolMismatchError if another process has taken over the member id."""
+    def _get_heartbeat_poll_count(self) -> int:
+        """Return the interval between two heartbeats of one server, in polls."""
+        return math.ceil(len(self._registry) / _MAX_HEARTBEATS_PER_POLL)
+
+    async def _publish_registration(self) -> bytes:
+        """Return the stored value. Raises PoolMismatchError if another process has the member id."""
         info, expected = self._info, self._registration
         key = REGISTRY_PREFIX + info.member_id
         value = msgspec.json.encode(Registration(info, self._poll_count))
@@ -331,6 +354,35 @@ class PoolView:
             if owner != info and not (is_predecessor and self._registration is None):
                 raise _build_replacement_error(owner)
         self._registration = value
+        return value
+
+
+async def _swap_repeatedly(metadata: MetadataStore, expected: bytes, value: bytes) -> bool:
+    """Send copies of a swap of the record until one is answered, and return that answer (journal/1662).
+
+    etcd loses a request that reaches a failed leader. At most one copy takes effect, because the record
+    never returns to an earlier value. So False may mean that another copy has made the swap.
+    """
+    tasks, end_time = set[asyncio.Task[bool]](), get_time() + _SWAP_REPEAT_SECONDS
+    try:
+        while True:
+            if get_time() < end_time or not tasks:
+                tasks.add(asyncio.create_task(metadata.compare_and_swap(POOL_KEY, expected, value)))
+            send_time = get_time() + _SWAP_REPEAT_INTERVAL_SECONDS
+            while tasks and get_time() < send_time:
+                done, _ = await asyncio.wait(
+                    tasks, timeout=send_time - get_time(), return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    tasks.remove(task)
+                    try:
+                        return task.result()
+                    except MetadataUnavailableError as error:
+                        if isinstance(error, MetadataFullError) or get_time() >= end_time:
+                            raise
+            await asyncio.sleep(send_time - get_time())
+    finally:
+        await cancel_tasks(tasks)
 
 
 def _build_replacement_error(successor: MemberInfo) -> PoolMismatchError:

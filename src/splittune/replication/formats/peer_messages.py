@@ -13,11 +13,18 @@ from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.interface import MemberInfo
 
 
+class HeartbeatRequest(IntEnum):
+    NONE = 0
+    REPLY = 1  # One heartbeat, unless the recipient already sends them to the sender.
+    DIGESTS = 2  # Until the sender's next request, or the peer timeout.
+    COMPLETE_DIGEST = 3  # And then further digests.
+
+
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=0):
     info: MemberInfo
     epoch: int
     state_version: int | None  # None while the parts of the replica have different versions.
-    reachable_member_ids: frozenset[str]
+    reachable_member_ids: frozenset[str]  # Includes the sender. To a relay, empty means unchanged.
     is_eligible: bool  # Caught up, with a working disk and metadata store.
     is_backing_off: bool = False  # Recently evicted; joins only a pool that cannot run without it.
     is_leaving: bool = False
@@ -34,6 +41,25 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=
     peer_timeout_seconds: float = math.inf  # The sender's. Its peers send heartbeats often enough for it.
     unconfirmed_link_ids: frozenset[str] = frozenset()  # Peers that have not answered its `LinkProbe`s.
     awaited_member_ids: frozenset[str] = frozenset()  # Those whose messages its oldest open round needs next.
+    revision: int = 0  # Increases whenever one of the fields above changes.
+    request: HeartbeatRequest = HeartbeatRequest.NONE
+
+
+class FieldChange(msgspec.Struct, frozen=True, array_like=True):
+    field_index: int  # Of `Heartbeat`.
+    value: bytes  # MessagePack.
+    member_ids: list[str]
+
+
+class HeartbeatDigest(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag=7):
+    """The heartbeats that relay has received directly within the peer timeout, and its own."""
+
+    relay: MemberInfo
+    sequence: int
+    is_complete: bool  # Otherwise it describes the changes since the digest of sequence - 1.
+    changes: list[FieldChange]
+    removed_ids: list[str]
+    ages: dict[str, float]  # In seconds, of the heartbeats that are older than usual.
 
 
 class Topic(IntEnum):
@@ -196,7 +222,9 @@ class HistoryProbe(msgspec.Struct, frozen=True, array_like=True, tag=6):
     reply_address: str | None  # None in the reply.
 
 
-PeerMessage = Heartbeat | RoundMessage | Request | Reply | LinkProbe | Replacement | HistoryProbe
+PeerMessage = (
+    Heartbeat | HeartbeatDigest | RoundMessage | Request | Reply | LinkProbe | Replacement | HistoryProbe
+)
 
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True):

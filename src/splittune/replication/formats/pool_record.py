@@ -1,6 +1,7 @@
 """The pool's commit record in the metadata store, and the manifest that identifies a round."""
 
 import asyncio
+import functools
 import hashlib
 from collections.abc import Sequence
 
@@ -17,6 +18,7 @@ from splittune.replication.interface import MemberInfo, MemberSettings, PoolMism
 
 # A server refuses a later version, so it cannot join or fence a pool that has been upgraded.
 FORMAT_VERSION = 5
+POOL_PREFIX = "pool/"  # Of the following keys.
 POOL_KEY = "pool/record"
 REGISTRY_PREFIX = "pool/members/"
 PROBE_PREFIX = "pool/probes/"  # A change of a member's key asks it to publish its registration.
@@ -59,6 +61,11 @@ class DivergedStepsError(LostCommitError):
 def get_part_blob_name(part: int) -> str:
     """Return the name of a part's state in a snapshot, and of its update in a round's log entry."""
     return "ledger" if part == LEDGER_PART else f"tile/{part}"
+
+
+def parse_part_blob_name(name: str) -> int | None:
+    """Invert `get_part_blob_name`. Returns None for the name of any other blob."""
+    return LEDGER_PART if name == "ledger" else int(name[5:]) if name.startswith("tile/") else None
 
 
 def get_optimizer_blob_name(tile_index: int) -> str:
@@ -112,12 +119,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     peak_member_count: int | msgspec.UnsetType = msgspec.UNSET
     # Of each tile. Releases 0.1.0 and 0.2.0 had COPY_COUNT, and wrote no such field.
     holder_count: int | msgspec.UnsetType = msgspec.UNSET
-    # Each (epoch, its last version) before epoch whose entries are still needed. They had the same holders.
+    # Each (epoch, its last version) before epoch whose entries are still needed.
     earlier_epochs: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
     is_empty: bool | msgspec.UnsetType = msgspec.UNSET  # The round changes only the version number.
     # Releases before 0.3.1 wrote none of the following.
     branches: bytes | msgspec.UnsetType = msgspec.UNSET  # See `Ancestry`.
-    start_ids: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET  # Of the holders' processes.
+    start_ids: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET  # Of the holders' processes, if members.
     # These two describe the parent's `JobControl`, after this round's `RecordRollback` commands.
     timeline: int | msgspec.UnsetType = msgspec.UNSET
     is_rolled_back: bool | msgspec.UnsetType = msgspec.UNSET
@@ -145,8 +152,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Changed only by compare-and-swap: a commit raises version, and a regrouping raises epoch.
 
-    An epoch with new holders starts with a snapshot, so the rounds from snapshot_version to version all have
-    the same holders.
+    The disks of holders have all rounds from snapshot_version to version, even those whose manifests name
+    earlier holders. They differ from members during a handover (see `storage.holders`).
     """
 
     format_version: int = FORMAT_VERSION
@@ -190,6 +197,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     # Set while a recovery retires the job's other records. No server uses this one meanwhile.
     is_incomplete: bool | msgspec.UnsetType = msgspec.UNSET
     policy: PoolPolicy | msgspec.UnsetType = msgspec.UNSET  # Since release 0.4.0. See `get_policy`.
+    is_handover_ready: bool | msgspec.UnsetType = msgspec.UNSET  # For the next round of commit_epoch.
+
+    @property
+    def member_holders(self) -> tuple[Holder, ...]:
+        return _build_holders(self.members)
 
     @property
     def ticket_limit(self) -> TicketLimit | None:
@@ -232,6 +244,12 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
     def get_placement(self, tile_sizes: Sequence[int]) -> Placement:
         """Return the placement of the committed rounds. Needs at least one."""
         return _get_placement(self, tile_sizes)
+
+    def list_held_parts(self, member_id: str, tile_sizes: Sequence[int]) -> tuple[int, ...]:
+        member_ids = [holder.member_id for holder in self.holders]
+        if member_id not in member_ids:
+            return ()
+        return LEDGER_PART, *self.get_placement(tile_sizes).held_tiles[member_ids.index(member_id)]
 
     def get_round_entry(self, version: int) -> LogEntry:
         """Return the entry of a committed round at or above the watermark."""
@@ -346,6 +364,7 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
             holders=manifest.holders,
             peak_member_count=manifest.peak_member_count,
             lacks_copies=msgspec.UNSET,
+            is_handover_ready=msgspec.UNSET,
             holder_count=manifest.holder_count,
             earlier_epochs=manifest.earlier_epochs,
             durable_snapshot_version=max(self.get_next_watermark(), manifest.snapshot_version),
@@ -409,6 +428,11 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
         if not self.has_checksum:  # A damaged watermark would delete the only snapshot.
             return False
         return not self.is_entry_needed(entry) and (entry.epoch, entry.version) <= self.position
+
+
+@functools.lru_cache(maxsize=4)
+def _build_holders(members: tuple[MemberInfo, ...]) -> tuple[Holder, ...]:
+    return tuple(Holder(member.member_id, member.zone) for member in members)
 
 
 def _get_placement(source: Manifest | PoolRecord, tile_sizes: Sequence[int]) -> Placement:

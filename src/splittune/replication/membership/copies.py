@@ -24,6 +24,9 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
         and heartbeat.has_intact_log
         and not record.lacks_copies
     }
+    if members:  # No commit of the epoch has counted a holder that is not a member.
+        member_holders = set(record.member_holders)
+        writer_ranks.update(rank for rank, key in enumerate(record.holders) if key not in member_holders)
     coverages = {member_id: heartbeat.log_coverage for member_id, heartbeat in heartbeats.items()}
     if len(writer_ranks) == len(record.holders):
         return max_count

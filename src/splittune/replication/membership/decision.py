@@ -10,6 +10,7 @@ block the round (journal/0602).
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Set
 from dataclasses import dataclass
+from functools import cached_property
 from statistics import median_low
 
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT
@@ -41,12 +42,17 @@ class Observation:
             second_id in first.reachable_member_ids and first_id in second.reachable_member_ids
         )
 
-    def can_exchange_tiles(self, first_id: str, second_id: str) -> bool:
-        return (
-            self.are_connected(first_id, second_id)
-            and second_id not in self.heartbeats[first_id].unconfirmed_link_ids
-            and first_id not in self.heartbeats[second_id].unconfirmed_link_ids
-        )
+    @cached_property
+    def unlinked_ids(self) -> dict[str, set[str]]:
+        """For each server, the others with which it cannot exchange tiles."""
+        member_ids = frozenset(self.heartbeats)
+        result: dict[str, set[str]] = {key: set() for key in member_ids}
+        for key, heartbeat in self.heartbeats.items():
+            linked_ids = heartbeat.reachable_member_ids - heartbeat.unconfirmed_link_ids
+            for other in member_ids - linked_ids - {key}:
+                result[key].add(other)
+                result[other].add(key)
+        return result
 
     def meets_policy(self, member_ids: Collection[str]) -> bool:
         return is_durable((self.heartbeats[key].info.zone for key in member_ids), self.policy)
@@ -70,7 +76,13 @@ def decide_membership(observation: Observation) -> MembershipChange | None:
     eligible_ids = [key for key in sorted(heartbeats) if heartbeats[key].is_eligible]
     epoch_members = set(record.members)
     incumbent_ids = [key for key in eligible_ids if heartbeats[key].info in epoch_members]
-    joiner_ids = [key for key in eligible_ids if key not in incumbent_ids]
+    joiner_ids = [
+        key
+        for key in eligible_ids
+        if (heartbeat := heartbeats[key]).info not in epoch_members
+        and heartbeat.epoch == record.epoch
+        and not (heartbeat.is_leaving or heartbeat.must_copy_history)
+    ]
     if not _has_quorum(observation):
         return None
     connected_ids = _select_connected(observation, incumbent_ids, lambda peer: peer.reachable_member_ids)
@@ -130,7 +142,7 @@ def _replace_unreachable_members(
     own_id, current_ids = observation.member_id, _add_joiners(observation, connected_ids, joiner_ids)
     member_count = len(current_ids) if observation.meets_policy(current_ids) else 0
     subsets = {
-        tuple(key for key in connected_ids if observation.can_exchange_tiles(joiner_id, key))
+        tuple(key for key in connected_ids if key not in observation.unlinked_ids[joiner_id])
         for joiner_id in joiner_ids
     }
     candidates = (
@@ -169,13 +181,8 @@ def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: l
     member_ids = [key for key in healthy_ids if not heartbeats[key].is_leaving]
     # Trying the observer first guarantees that a pool formed from joiners alone contains it.
     for key in sorted(joiner_ids, key=lambda key: (key != own_id, heartbeats[key].is_backing_off)):
-        heartbeat = heartbeats[key]
-        if (
-            heartbeat.epoch == observation.record.epoch
-            and not heartbeat.is_leaving
-            and not (heartbeat.is_backing_off and _can_run_without(observation, member_ids, key))
-            and all(observation.can_exchange_tiles(key, other) for other in member_ids)
-            and not heartbeat.must_copy_history
+        if observation.unlinked_ids[key].isdisjoint(member_ids) and not (
+            heartbeats[key].is_backing_off and _can_run_without(observation, member_ids, key)
         ):
             member_ids.append(key)
     return member_ids

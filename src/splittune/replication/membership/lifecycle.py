@@ -110,7 +110,7 @@ class Lifecycle:
             await resolve_digest_tie(context, record)
         phase = Phase.CAUGHT_UP if await self._transfer.catch_up(record) else Phase.CATCHING_UP
         self._set_state(replace(self._state, phase=phase))
-        await context.signal.wait_until(lambda: context.view.record is not record, RETRY_INTERVAL_SECONDS)
+        await context.view.wait_for_change(record, RETRY_INTERVAL_SECONDS)
         if self._state.disk_error and not context.disk.error:
             with suppress(OSError):
                 await context.log.probe_disk()

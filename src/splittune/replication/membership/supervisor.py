@@ -9,14 +9,16 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from splittune.common.concurrency import get_time
-from splittune.protocol.durability import get_attainable_policy, is_durable
+from splittune.protocol.durability import is_durable
+from splittune.replication.cluster.heartbeats import OVERDUE_FRACTION
 from splittune.replication.cluster.pool_view import Connectivity
 from splittune.replication.context import MemberContext
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.formats.peer_messages import Heartbeat
 from splittune.replication.membership.checkpoint_copies import CheckpointCopies
 from splittune.replication.membership.decision import MembershipChange, Observation, decide_membership
-from splittune.replication.membership.lifecycle import Lifecycle
+from splittune.replication.membership.lifecycle import Lifecycle, Phase
+from splittune.replication.membership.planned_changes import PlannedChangeTimer
 from splittune.replication.membership.policy import describe_unmet_policy
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
@@ -24,11 +26,11 @@ from splittune.replication.recovery.history_repair import HistoryRepair
 from splittune.replication.rounds.runner import EpochRunner
 
 _HEARTBEATS_PER_TIMEOUT = 5
-_MIN_INTERVAL_SECONDS = 0.005  # Combines the reactions to a burst of failure reports.
+_MIN_INTERVAL_SECONDS = 0.005
+_MIN_INTERVAL_SECONDS_PER_PEER = 0.001
 _MAX_TIMEOUT_FACTOR = 8
+_CONCURRENT_PROPOSER_COUNT = 8
 _DIAGNOSIS_FRACTION = 0.25  # Of the lag timeout. After waiting that long, a member looks for the cause.
-# A leave that reduces the copies may be the start of a stop of the whole pool, which needs no new epoch.
-STOP_SIGNAL_SKEW_SECONDS = 3.0
 _logger = logging.getLogger(__name__)
 
 
@@ -42,20 +44,23 @@ class Supervisor:
         self.has_checkpoint_space = True
         self.history_repair = HistoryRepair(context, self._can_survey_history)
         self._context = context
+        self._timer = PlannedChangeTimer()
         self._runner = runner
         self._transfer = transfer
         self._lifecycle = lifecycle
         self._interval_seconds = context.settings.peer_timeout_seconds / _HEARTBEATS_PER_TIMEOUT
         self._last_record = self._previous_epoch_record = context.view.record  # As last observed.
         self._aborts: set[tuple[str, int | None]] = set()  # Of the last two epochs: (member id, epoch).
+        self._decision: tuple[Observation, MembershipChange | None] | None = None  # An idle pool repeats it.
 
-    def update_availability(self) -> None:
+    def update_availability(self, reason: str = "") -> None:
+        """reason is a cause of unavailability that only the caller knows."""
         self.is_copying_history = (
             self._is_joining() and self._is_ready() and self.build_heartbeat().must_copy_history
         )
         if self._is_ready() and not self.is_copying_history:
             self.history_repair.is_replacement = False
-        self.unavailable_reason = self._find_unavailable_reason()
+        self.unavailable_reason = reason or self._find_unavailable_reason()
         if self.unavailable_reason:
             self._runner.refuse_pending_work()
 
@@ -77,9 +82,14 @@ class Supervisor:
         return describe_unmet_policy(self._context) if self._is_eligible() else ""
 
     def decide_change(self) -> MembershipChange | None:
+        """Return the change that is needed, unless it is a planned one that should wait for others."""
         if self._context.peers.is_pool_replaced:  # An epoch without those members would serve again.
             return None
-        return decide_membership(self._build_observation())
+        observation = self._build_observation()
+        if self._decision is None or self._decision[0] != observation:
+            self._decision = observation, decide_membership(observation)
+        change = self._decision[1]
+        return None if self._timer.is_delayed(observation, change, get_time()) else change
 
     def _build_observation(self) -> Observation:
         context = self._context
@@ -101,7 +111,7 @@ class Supervisor:
             member_id=context.info.member_id,
             record=record,
             heartbeats=heartbeats | {context.info.member_id: own_heartbeat},
-            overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(0.5).keys()),
+            overdue_ids=frozenset(heartbeats.keys() - context.peers.get_heartbeats(OVERDUE_FRACTION).keys()),
             live_ids=context.view.get_live_member_ids(),
             policy=record.get_required_policy(context.settings),
             lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
@@ -120,26 +130,21 @@ class Supervisor:
                 get_time() < (deadline := send_time + self._get_heartbeat_interval_seconds())
                 and previous.failed_epoch == self._lifecycle.state.failed_epoch
                 and previous.is_leaving == self._lifecycle.state.is_leaving
-                and previous.reachable_member_ids == peers.get_heartbeats().keys()
+                and previous.reachable_member_ids == {previous.info.member_id, *peers.get_heartbeats()}
+                and not peers.heartbeats.is_send_due
             ):
-                timeout_seconds = min(deadline, peers.get_next_expiry_time()) - get_time()
+                timeout_seconds = min(deadline, peers.heartbeats.get_next_expiry_time()) - get_time()
                 await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
             if get_time() < deadline:
                 peers.membership_signal.notify()
-                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+                await self._limit_rate(send_time)
 
     async def run_reconfiguration_loop(self) -> None:
         context, runner = self._context, self._runner
-        failure_epoch, failure_time, reduction_time = None, 0.0, math.inf
+        failure_epoch, failure_time = None, 0.0
         while True:
-            record = context.view.record
+            record, decision_time = context.view.record, get_time()
             change = self.decide_change() if context.view.has_grace_period_elapsed else None
-            attained = get_attainable_policy(member.zone for member in record.members)
-            if change and change.is_planned and not is_durable((m.zone for m in change.members), attained):
-                reduction_time = min(reduction_time, get_time() + STOP_SIGNAL_SKEW_SECONDS)
-                change = change if get_time() >= reduction_time else None
-            else:
-                reduction_time = math.inf
             # Only the coordinator makes planned changes, and only once the copy count is restored.
             is_boundary_needed = (
                 change is not None
@@ -162,22 +167,28 @@ class Supervisor:
                         _logger.info("raised the epoch to %d (%s)", record.epoch + 1, change.reason)
                         runner.set_suspended(False)
                         context.activity.record_progress()  # The last epoch's wait is no stall of this one.
-                        self._send_heartbeat()
+                        self._send_heartbeat(is_direct=True)
             if is_boundary_needed and not is_due:
                 await context.signal.wait_until(lambda: runner.is_between_rounds, self._interval_seconds)
             else:
                 await context.peers.membership_signal.wait(self._interval_seconds * 0.6)
-                await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+                await self._limit_rate(decision_time)
+
+    async def _limit_rate(self, start_time: float) -> None:
+        """Combine the reactions to a burst of failure reports. Each costs more in a larger pool."""
+        interval_seconds = _MIN_INTERVAL_SECONDS_PER_PEER * len(self._context.peers.get_heartbeats())
+        end_time = start_time + min(interval_seconds, self._interval_seconds)
+        await asyncio.sleep(max(_MIN_INTERVAL_SECONDS, end_time - get_time()))
 
     def build_heartbeat(self) -> Heartbeat:
         context, state = self._context, self._lifecycle.state
         holds_copies = context.disk.holds_copies
-        heartbeats = context.peers.get_heartbeats()
+        heartbeats, linked = context.peers.get_heartbeats(), context.peers.links.get_confirmed_peers()
         heartbeat = Heartbeat(
             info=context.info,
             epoch=context.view.record.epoch,
             state_version=context.replica.version,
-            reachable_member_ids=frozenset(heartbeats),
+            reachable_member_ids=frozenset([context.info.member_id, *heartbeats]),
             is_eligible=self._is_eligible(),
             is_backing_off=get_time() < state.join_time or bool(self._describe_unanswered_call()),
             is_leaving=state.is_leaving,
@@ -194,7 +205,7 @@ class Supervisor:
             has_intact_log=holds_copies and not context.committed_log.is_damaged,
             peer_timeout_seconds=context.settings.peer_timeout_seconds,
             unconfirmed_link_ids=frozenset(
-                key for key, peer in heartbeats.items() if not context.peers.links.is_confirmed(peer.info)
+                [key for key, peer in heartbeats.items() if peer.info not in linked]
             ),
             awaited_member_ids=self._runner.list_awaited_member_ids() if self._is_waiting() else frozenset(),
         )
@@ -242,23 +253,26 @@ class Supervisor:
             return context.settings.lag_timeout_seconds  # The joiners may still be connecting to them.
         if change.keeps_blocker:
             return 8 * self._interval_seconds  # The other end of a failed link may reach a joining server.
-        if change.members[0] != context.info:
-            return 4 * self._interval_seconds  # The lowest survivor acts first.
-        if change.has_overdue_member:
-            return 2 * self._interval_seconds  # Machines that fail together expire up to one interval apart.
+        if change.members[0] != context.info:  # The lowest survivor acts first, and then a few at a time.
+            rank = change.members.index(context.info) if context.info in change.members else 0
+            return (4 + rank // _CONCURRENT_PROPOSER_COUNT) * self._interval_seconds
+        if change.has_overdue_member:  # Machines that fail together expire later if the relays fail too.
+            return 3 * self._interval_seconds
         # Without a commit in this epoch, the failure may recur at once, and must not cause a busy loop.
         if change.is_unanimous and context.view.record.commit_epoch == context.view.record.epoch:
             return 0.0
         return 0.5 * self._interval_seconds  # Lets the others' heartbeats confirm the failure.
 
-    def _send_heartbeat(self) -> Heartbeat:
-        context = self._context
-        live_ids = context.view.get_live_member_ids()
-        recipients = [info for info in context.view.get_registered_members() if info.member_id in live_ids]
-        recipients += [heartbeat.info for heartbeat in context.peers.get_heartbeats().values()]
-        addresses = sorted({info.peer_address for info in recipients})
+    def _send_heartbeat(self, *, is_direct: bool = False) -> Heartbeat:
+        context, state = self._context, self._lifecycle.state
         heartbeat = replace(self.build_heartbeat(), load_report=context.step_source.get_load_report())
-        context.peers.send_message(addresses, heartbeat)
+        is_waiting = context.activity.idle_seconds > OVERDUE_FRACTION * context.settings.peer_timeout_seconds
+        context.peers.heartbeats.send_heartbeat(
+            heartbeat,
+            self._runner.list_awaited_member_ids() if is_waiting else (),
+            # `SnapshotWriter` must know when each peer was heard, and the peers when this member was.
+            is_direct=is_direct or state.is_leaving or state.phase is Phase.STOPPED,
+        )
         context.peers.probe_links(self._get_heartbeat_interval_seconds())
         return heartbeat
 
@@ -290,7 +304,9 @@ class Supervisor:
             return ""
         observation, own_id = self._build_observation(), context.info.member_id
         live_ids = {m.member_id for m in members} & (observation.live_ids | observation.heartbeats.keys())
-        names = ", ".join(sorted(key for key in live_ids if not observation.can_exchange_tiles(own_id, key)))
+        names = ", ".join(
+            sorted(live_ids - (observation.heartbeats.keys() - observation.unlinked_ids[own_id]))
+        )
         return names and (
             "cannot join: no connection in both directions between "
             f"peer_address={context.info.peer_address} and {names}"

@@ -78,7 +78,10 @@ class SnapshotWriter:
             await asyncio.sleep(context.settings.peer_timeout_seconds)
         next_log_time = get_time() + context.settings.lag_timeout_seconds
         while self._has_current_content():
-            record, heartbeats = context.view.record, context.peers.get_leaving_heartbeats(pool_stop_time)
+            record, heartbeats = (
+                context.view.record,
+                context.peers.heartbeats.get_leaving_heartbeats(pool_stop_time),
+            )
             # A holder's disk outlasts a planned stop: `check-removal` refuses until a commit replaces it.
             heartbeats = {key: peer for key, peer in heartbeats.items() if record.has_holder(key)}
             if self._count_copies(heartbeats | context.peers.get_heartbeats()):
@@ -135,7 +138,7 @@ class SnapshotWriter:
 
         if (manifest := context.committed_log.get_cached_manifest(entry)) and is_committed(manifest):
             return manifest
-        if context.committed_log.is_intact(entry):
+        if context.committed_log.is_intact(entry, record):
             return b""
         query, peers = FetchManifest(entry.epoch, entry.version), context.peers.get_heartbeats().values()
         requests = [asyncio.create_task(context.peers.send_request(peer.info, query)) for peer in peers]
@@ -175,13 +178,10 @@ class SnapshotWriter:
         ):
             return None
         entry = record.get_round_entry(version + 1)._replace(kind=EntryKind.SNAPSHOT)
-        if not record.is_entry_needed(entry) or context.committed_log.is_intact(entry):
+        if not record.is_entry_needed(entry) or context.committed_log.is_intact(entry, record):
             return None
         tile_sizes, current = context.replica.trainer.tile_sizes, context.view.record
-        member_ids = [holder.member_id for holder in current.holders]
-        holds_all_tiles = context.info.member_id in member_ids and len(tile_sizes) == len(
-            current.get_placement(tile_sizes).held_tiles[member_ids.index(context.info.member_id)]
-        )
+        holds_all_tiles = len(current.list_held_parts(context.info.member_id, tile_sizes)) > len(tile_sizes)
         coverage = context.committed_log.get_coverage(record)
         has_copy = coverage.has_all_pieces(record.snapshot_version, version, is_holder=holds_all_tiles)
         return None if has_copy else entry

@@ -138,7 +138,8 @@ async def _collect_votes(
     member_ids = [holder.member_id for holder in manifest.holders]
     votes: dict[int, _Vote] = {}  # By rank.
     registrations: dict[str, bytes | None] = {}
-    possible_ranks = set(range(len(member_ids)))  # Those that may have logged the round.
+    # Those that may have logged the round.
+    possible_ranks = {rank for rank, key in enumerate(manifest.holders) if key in record.member_holders}
     deadline = get_time() + _VOTE_TIMEOUT_SECONDS
     while True:
         for rank, member_id in enumerate(member_ids):

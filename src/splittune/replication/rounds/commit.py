@@ -2,8 +2,9 @@
 
 Each member submits its parts of the round to its `LogWriter`, and votes once they are durable. The
 coordinator commits when the votes for its own manifest form a quorum (`Placement.is_quorum`). No member waits
-for its own disk. Snapshots run beside the rounds, and the votes report them. Only an epoch's first round
-waits for one, on each disk that lacks some of its parts' earlier entries (journal/0251).
+for its own disk. Snapshots run beside the rounds, and the votes report them. Only the first round of
+an epoch or of new holders waits for one, on each disk that lacks some of its parts' earlier entries
+(journal/0251, 1663).
 """
 
 import asyncio
@@ -11,6 +12,7 @@ from collections.abc import Awaitable, Mapping
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_until_first
@@ -20,18 +22,12 @@ from splittune.replication.context import MemberContext
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.formats.blob_file import compute_checksum, compute_checksums
 from splittune.replication.formats.peer_messages import Topic
-from splittune.replication.formats.placement import HOLDER_COUNT, build_placement
-from splittune.replication.formats.pool_record import (
-    LEDGER_PART,
-    MANIFEST_BLOB,
-    Holder,
-    Manifest,
-    PoolRecord,
-    get_part_blob_name,
-)
+from splittune.replication.formats.placement import HOLDER_COUNT
+from splittune.replication.formats.pool_record import LEDGER_PART, Manifest, PoolRecord
 from splittune.replication.formats.round_log import EntryKind, LogEntry
 from splittune.replication.formats.start_files import derive_start_id
 from splittune.replication.storage.committed_log import EMPTY_LEDGER_UPDATE
+from splittune.replication.storage.holders import has_next_parts, is_handover_ready, plan_storage
 
 
 class RoundAbortedError(SplittuneError):
@@ -54,6 +50,11 @@ class Vote(msgspec.Struct, frozen=True, array_like=True):
 
     manifest_hash: bytes
     snapshot_version: int  # Of the epoch's latest durable snapshot.
+    is_handover_ready: bool = False  # Only for a quorum.
+
+    def apply_to(self, record: PoolRecord) -> PoolRecord:
+        record = record.add_snapshot(self.snapshot_version)
+        return replace(record, is_handover_ready=True) if self.is_handover_ready else record
 
 
 class _RoundCommands(msgspec.Struct):
@@ -69,14 +70,12 @@ class RoundCommit:
         self._channel = channel
         self._record = parent_record
         self._entry = LogEntry(EntryKind.ROUND, parent_record.epoch, channel.version)
-        self._holders = tuple(Holder(member.member_id, member.zone) for member in parent_record.members)
-        self._has_same_holders = (parent_record.holders, parent_record.holder_count) == (
-            self._holders,
-            HOLDER_COUNT,
-        )
-        zones = tuple(member.zone for member in parent_record.members)
-        self._placement = build_placement(tuple(context.replica.trainer.tile_sizes), zones, HOLDER_COUNT)
-        self._parts = (LEDGER_PART, *self._placement.held_tiles[channel.rank])
+        tile_sizes, member_id = context.replica.trainer.tile_sizes, context.info.member_id
+        self._storage = plan_storage(parent_record, tile_sizes)
+        self._holder_ranks = self._storage.get_holder_ranks()
+        records = [replace(self._storage.record, holders=parent_record.member_holders)]
+        records += [parent_record] if self._storage.continues_log else []
+        self._parts = sorted({part for r in records for part in r.list_held_parts(member_id, tile_sizes)})
 
     async def run(self, result: Awaitable[RoundResult]) -> PoolRecord:
         """Return the record that commits the round, once this member has the result too.
@@ -90,13 +89,10 @@ class RoundCommit:
         manifest = await self._build_manifest(round_result)
         record = self._record.commit_round(manifest)
         self.manifest_hash = record.manifest_hash
-        blobs: dict[str, Buffer] = {MANIFEST_BLOB: msgspec.msgpack.encode(manifest)}
-        blobs |= {get_part_blob_name(part): round_result.updates[part] for part in self._parts}
-        context.log_writer.submit_round(
-            self._entry, record.manifest_hash, blobs, follows_snapshot=is_snapshot_awaited
-        )
+        updates = {part: round_result.updates[part] for part in self._parts}
+        context.log_writer.submit_round(self._entry, manifest, updates, follows_snapshot=is_snapshot_awaited)
         channel.timeline.record_event("log_submitted")
-        channel.timeline.values["logged_bytes"] = sum(memoryview(blob).nbytes for blob in blobs.values())
+        channel.timeline.values["logged_bytes"] = sum(memoryview(blob).nbytes for blob in updates.values())
 
         outcome: asyncio.Future[Vote] = asyncio.get_running_loop().create_future()
         if channel.rank == channel.coordinator_rank:
@@ -106,7 +102,7 @@ class RoundCommit:
         await run_until_first(self._send_vote(Vote(record.manifest_hash, snapshot_version)), *sources)
         if outcome.result().manifest_hash != record.manifest_hash:
             raise StateDigestError(f"the pool committed another manifest for version={channel.version}")
-        record = record.add_snapshot(outcome.result().snapshot_version)
+        record = outcome.result().apply_to(record)
         context.view.observe_record(record)
         return record
 
@@ -115,31 +111,40 @@ class RoundCommit:
 
         A vote names only a snapshot whose state is no later than the one that the manifest's digest covers.
         """
-        context, record, epoch = self._context, self._record, self._record.epoch
-        coverage = context.committed_log.get_coverage(record)
-        # An epoch's first commit restores every copy, from the watermark of its manifest on.
-        if record.commit_epoch != epoch and not (
-            self._has_same_holders
-            and coverage.has_all_pieces(record.get_next_watermark(), record.version, is_holder=True)
+        context, record, storage = self._context, self._record, self._storage
+        coverage = context.committed_log.get_coverage(storage.record)
+        is_first_round = record.commit_epoch != record.epoch
+        # Such a commit restores every copy, from the watermark of its manifest on.
+        if (
+            (is_first_round or storage.record.holders != record.holders)
+            and self._channel.rank in self._holder_ranks
+            and not (
+                storage.continues_log
+                and coverage.has_all_pieces(storage.watermark, record.version, is_holder=True)
+            )
         ):
             context.log_writer.submit_snapshot(self._entry._replace(kind=EntryKind.SNAPSHOT), self._parts)
             return self._entry.version, True
         last_version = coverage.snapshot_version
-        interval = context.settings.snapshot_interval_versions
-        is_due = not last_version or record.version >= last_version + interval
+        is_due = (
+            not last_version or record.version >= last_version + context.settings.snapshot_interval_versions
+        )
+        entry = LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version)
+        if storage.is_handover and is_first_round:  # Only this epoch's snapshots count for the handover.
+            entry = self._entry._replace(kind=EntryKind.SNAPSHOT)
+        elif storage.is_handover:
+            is_due |= not has_next_parts(record, coverage)
         if is_due and not (
             context.log_writer.is_writing_snapshot or context.committed_log.has_unconfirmed_snapshot(record)
         ):
-            context.log_writer.submit_snapshot(
-                LogEntry(EntryKind.SNAPSHOT, record.commit_epoch, record.version), self._parts
-            )
+            context.log_writer.submit_snapshot(entry, self._parts)
         return last_version, False
 
     async def _build_manifest(self, result: RoundResult) -> Manifest:
-        record, version = self._record, self._entry.version
+        record, version, storage = self._record, self._entry.version, self._storage
         checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
-        watermark = record.get_next_watermark() if self._has_same_holders else version
-        epochs = record.list_logged_epochs() if self._has_same_holders else ()
+        epochs = record.list_logged_epochs() if storage.continues_log else ()
+        members = dict(zip(record.member_holders, record.members, strict=True))
         control = self._context.replica.ledger.control
         for command in msgspec.msgpack.decode(result.updates[LEDGER_PART], type=_RoundCommands).commands:
             if isinstance(command, RecordRollback):  # An operator may stop the servers before the next round.
@@ -149,23 +154,26 @@ class RoundCommit:
             parent_hash=record.manifest_hash,
             epoch=record.epoch,
             version=version,
-            snapshot_version=watermark,
+            snapshot_version=storage.watermark,
             step_count=result.step_count,
             parent_state_digest=result.parent_state_digest,
-            holders=self._holders,
+            holders=storage.record.holders,
             ledger_checksum=checksums[0],
             tiles_checksum=compute_checksum(b"".join(checksums[1:])),
             peak_member_count=record.get_peak_member_count(),
             holder_count=HOLDER_COUNT,
             branches=record.build_next_branches(is_rolled_back=is_rolled_back),
-            start_ids=tuple(derive_start_id(member.incarnation) for member in record.members),
+            start_ids=tuple(
+                derive_start_id(members[key].incarnation) if key in members else b""
+                for key in storage.record.holders
+            ),
             timeline=control.timeline,
             is_rolled_back=is_rolled_back,
             ticket_limit=record.ticket_limit or msgspec.UNSET,
             policy=record.get_policy(),
             is_empty=result.updates[LEDGER_PART] == EMPTY_LEDGER_UPDATE or msgspec.UNSET,
             earlier_epochs=tuple(
-                (e, last) for e, last in epochs if e < record.epoch and last + 1 >= watermark
+                (e, last) for e, last in epochs if e < record.epoch and last + 1 >= storage.watermark
             ),
         )
 
@@ -181,7 +189,10 @@ class RoundCommit:
         context, channel = self._context, self._channel
         vote = Vote(record.manifest_hash, await self._collect_votes(record.manifest_hash))
         channel.timeline.record_event("quorum")
-        swap = context.view.swap_record(self._record, record.add_snapshot(vote.snapshot_version))
+        if self._storage.is_handover:  # A later watermark would make the next holders' snapshots obsolete.
+            is_ready = is_handover_ready(record, context.get_coverages(), context.replica.trainer.tile_sizes)
+            vote = Vote(record.manifest_hash, 0, is_ready)
+        swap = context.view.swap_record(self._record, vote.apply_to(record))
         if not await context.activity.track_operation(swap):
             raise RoundAbortedError("the epoch ended before the commit")
         ranks = (rank for rank in channel.ranks if rank != channel.rank)
@@ -190,16 +201,18 @@ class RoundCommit:
 
     async def _collect_votes(self, manifest_hash: bytes) -> int:
         """Wait for a quorum, and return the latest version from which on a quorum has a snapshot."""
-        is_quorum = self._placement.is_quorum
-        versions: dict[int, int] = {}  # Of the voters' snapshots, by rank.
-        possible_ranks = set(self._channel.ranks)
+        is_quorum = self._storage.placement.is_quorum
+        versions: dict[int, int] = {}  # Of the voters' snapshots, by their ranks among the holders.
+        possible_ranks = set(self._holder_ranks.values())
         while not is_quorum(versions):
             message, _ = await self._channel.receive_message(Topic.DURABLE)
             vote = msgspec.msgpack.decode(message.value, type=Vote)
+            if (rank := self._holder_ranks.get(message.sender_rank)) is None:
+                continue
             if vote.manifest_hash == manifest_hash:
-                versions[message.sender_rank] = vote.snapshot_version
+                versions[rank] = vote.snapshot_version
             else:
-                possible_ranks.discard(message.sender_rank)
+                possible_ranks.discard(rank)
                 if not is_quorum(possible_ranks):
                     raise RoundAbortedError("members logged different manifests; compare their job settings")
         return max(
@@ -220,4 +233,7 @@ class RoundCommit:
             lambda: (view.record.commit_epoch, view.record.version) == position
         )
         if not outcome.done():
-            outcome.set_result(Vote(view.record.manifest_hash, view.record.get_next_watermark()))
+            record = view.record
+            outcome.set_result(
+                Vote(record.manifest_hash, record.get_next_watermark(), bool(record.is_handover_ready))
+            )

@@ -98,13 +98,13 @@ class EpochRunner:
 
     async def execute_command(self, command: Command) -> int | None:
         """Return the version that contains command, or None if the outcome is unknown."""
-        version = await self._commit_commands([command])
+        version = await self.commit_commands([command])
         # A round without steps writes no history, so only the next round's log entry proves its commit.
         # Without that proof, restoring the metadata store from a backup would silently undo command.
-        is_proven = version is not None and await self._commit_commands([]) is not None
+        is_proven = version is not None and await self.commit_commands([]) is not None
         return version if is_proven else None
 
-    async def _commit_commands(self, commands: list[Command]) -> int | None:
+    async def commit_commands(self, commands: list[Command]) -> int | None:
         future: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
         self._commands[future] = _PendingCommands(commands)
         self._context.signal.notify()

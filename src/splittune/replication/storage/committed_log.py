@@ -5,9 +5,10 @@ The log may have holes, because a commit does not wait for every holder.
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Flag, auto
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,6 +21,7 @@ from splittune.replication.formats.pool_record import (
     Manifest,
     PoolRecord,
     get_part_blob_name,
+    parse_part_blob_name,
 )
 from splittune.replication.formats.round_log import (
     EntryKind,
@@ -51,15 +53,24 @@ class DeletionScope(Flag):
 
 @dataclass
 class _Item:
+    part_bits: int  # See `_get_part_bits`.
     manifest_hash: bytes = b""  # Of a round.
-    part_count: int = 0  # Of a snapshot, like the next two.
-    last_part_version: int = 0
+    last_part_version: int = 0  # Of a snapshot, like the next one.
     content_id: bytes = b""  # See CONTENT_BLOB_PREFIX.
-    is_foreign: bool = False  # It lacks some of this member's parts, as in a copy of another one's directory.
     file: BlobFile | None = None  # Opened by the first read.
     snapshot_parts: dict[str, tuple[int, str]] | None = None
     # Concurrent reads would each decode the index, which takes milliseconds with thousands of tiles.
     opening_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class _Selection(NamedTuple):
+    record: PoolRecord
+    items: dict[LogEntry, _Item]
+    own_part_bits: int
+
+
+def _get_part_bits(parts: Iterable[int]) -> int:
+    return sum(1 << (part - LEDGER_PART) for part in set(parts))
 
 
 class CommittedLog:
@@ -74,7 +85,7 @@ class CommittedLog:
         self._unread_entries: set[LogEntry] | None = None  # Of earlier processes.
         self._suspect_entries: set[LogEntry] = set()  # See `report_damage`.
         self._recent_manifests: dict[LogEntry, bytes] = {}  # They outlast a loss of the disk.
-        self._selection: tuple[PoolRecord, dict[LogEntry, _Item]] | None = None
+        self._selection: _Selection | None = None
 
     def __contains__(self, entry: LogEntry) -> bool:
         return entry in self._items
@@ -82,16 +93,16 @@ class CommittedLog:
     def add_entry(
         self,
         entry: LogEntry,
+        parts: Iterable[int],
         *,
         manifest_hash: bytes = b"",
-        part_count: int = 0,
         last_part_version: int = 0,
         content_id: bytes = b"",
     ) -> None:
-        """Register a durable round by its manifest_hash, or a durable snapshot by the other arguments."""
-        self._items[entry] = _Item(manifest_hash, part_count, last_part_version, content_id)
+        """Register a durable round with its manifest_hash, or a durable snapshot with the other arguments."""
+        self._items[entry] = _Item(_get_part_bits(parts), manifest_hash, last_part_version, content_id)
         self._selection = None
-        if part_count and entry not in self._suspect_entries:
+        if entry.kind is EntryKind.SNAPSHOT and entry not in self._suspect_entries:
             self.is_damaged = False
 
     def remove_entry(self, entry: LogEntry) -> None:
@@ -122,12 +133,14 @@ class CommittedLog:
             self._unread_entries |= entries
             self._suspect_entries |= entries
 
-    def is_intact(self, entry: LogEntry) -> bool:
-        return entry in self._items and not (self._items[entry].is_foreign or entry in self._suspect_entries)
+    def is_intact(self, entry: LogEntry, record: PoolRecord) -> bool:
+        """An entry lacks some of this member's parts if it precedes a handover, or is another disk's copy."""
+        bits, item = self._get_selection(record).own_part_bits, self._items.get(entry)
+        return item is not None and item.part_bits & bits == bits and entry not in self._suspect_entries
 
     def list_trusted_entries(self, record: PoolRecord) -> list[LogEntry]:
         """Return the entries that the coverage consists of."""
-        return list(filter(self.is_intact, self._select_items(record)))
+        return [entry for entry in self._select_items(record) if self.is_intact(entry, record)]
 
     async def load_entries(self, record: PoolRecord) -> None:
         """Register the readable entries that earlier processes wrote and that record needs."""
@@ -149,7 +162,7 @@ class CommittedLog:
         errors = []
         for entry in entries:
             try:
-                item = await self._read_item(record, entry, is_last=entry == last_entries[entry.kind])
+                item = await self._read_item(entry, is_last=entry == last_entries[entry.kind])
             except OSError as error:  # The next call tries it again.
                 errors.append(error)
                 continue
@@ -167,7 +180,7 @@ class CommittedLog:
             else:
                 version = record.version + 1 if self._is_retained(record, entry) else entry.version
                 snapshot_version = max(snapshot_version, version)
-                if self._items[entry].part_count == self._part_count:
+                if self._items[entry].part_bits.bit_count() == self._part_count:
                     full_snapshot_version = max(full_snapshot_version, version)
         bits = rounds.to_bytes((rounds.bit_length() + 7) // 8, "little")
         return LogCoverage(
@@ -317,21 +330,20 @@ class CommittedLog:
             return DeletionScope.UNCONFIRMED in scope and entry in snapshots and entry not in whole_snapshots
         return entry != confirmed[-1]
 
-    async def _read_item(self, record: PoolRecord, entry: LogEntry, *, is_last: bool) -> _Item | None:
-        file, item = await self._log.open_entry(entry), _Item()
+    async def _read_item(self, entry: LogEntry, *, is_last: bool) -> _Item | None:
+        file = await self._log.open_entry(entry)
+        parts = (parse_part_blob_name(name.partition("@")[0]) for name in file.blob_names)
+        item = _Item(_get_part_bits(part for part in parts if part is not None))
         if entry.kind is EntryKind.SNAPSHOT:
             for name, (version, _) in list_snapshot_parts(file, entry).items():
                 if name.startswith(CONTENT_BLOB_PREFIX):
                     item.content_id = bytes.fromhex(name.removeprefix(CONTENT_BLOB_PREFIX))
                 elif name != MANIFEST_BLOB:
-                    item.part_count += 1
                     item.last_part_version = max(item.last_part_version, version)
         elif encoded_manifest := await file.read_blob(MANIFEST_BLOB):
             item.manifest_hash = msgspec.msgpack.decode(encoded_manifest, type=Manifest).compute_hash()
-        if not (item.part_count or item.manifest_hash):
+        if not (item.part_bits if entry.kind is EntryKind.SNAPSHOT else item.manifest_hash):
             return None
-        part_names = {name.partition("@")[0] for name in file.blob_names}
-        item.is_foreign = not part_names.issuperset(map(get_part_blob_name, self._list_own_parts(record)))
         # The previous process may have ended between its write and its sync.
         if is_last and not (
             await self._log.try_sync_entry(entry)
@@ -339,14 +351,6 @@ class CommittedLog:
         ):
             self.report_damage()
         return item
-
-    def _list_own_parts(self, record: PoolRecord) -> Sequence[int]:
-        member_ids = [holder.member_id for holder in record.holders]
-        if self._member_id not in member_ids:
-            return ()
-        return LEDGER_PART, *record.get_placement(self._tile_sizes).held_tiles[
-            member_ids.index(self._member_id)
-        ]
 
     async def _read_blob(self, entry: LogEntry, file: BlobFile, name: str) -> bytes | None:
         if (blob := await file.read_blob(name)) is None and name in file.blob_names:
@@ -369,7 +373,10 @@ class CommittedLog:
 
     def _select_items(self, record: PoolRecord) -> dict[LogEntry, _Item]:
         """Return the entries that record needs, from after any epoch in which this disk has a wrong round."""
-        if not (self._selection and self._selection[0] is record):
+        return self._get_selection(record).items
+
+    def _get_selection(self, record: PoolRecord) -> _Selection:
+        if not (self._selection and self._selection.record is record):
             items = {
                 entry: item
                 for entry, item in self._items.items()
@@ -381,8 +388,9 @@ class CommittedLog:
                 if item.manifest_hash and not record.matches_round(entry.version, item.manifest_hash)
             )
             wrong_epoch = max(wrong_epochs, default=-1)
-            self._selection = (
+            self._selection = _Selection(
                 record,
                 {entry: item for entry, item in items.items() if entry.epoch > wrong_epoch},
+                _get_part_bits(record.list_held_parts(self._member_id, self._tile_sizes)),
             )
-        return self._selection[1]
+        return self._selection

@@ -4,7 +4,8 @@ One round and one snapshot are written at a time. A disk that falls behind skips
 
 A log has spare space while a copy of the whole state fits on the disk, and beside the log in SPARE_LOG_BYTES.
 Without that, it has at most two snapshots, including a partial one, and one round more than max_round_count.
-Only `SnapshotWriter` and the replacement of damaged entries add to that (journal/0360, 0450).
+Only `SnapshotWriter` and the replacement of damaged entries add to that (journal/0360, 0450). If a snapshot
+is too slow for that, each round waits for its share of it, so that none waits for all (journal/1663).
 """
 
 import errno
@@ -13,10 +14,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequenc
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
+import msgspec
+
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, get_time, run_all, run_until_first
 from splittune.job.server_cost import EXPORT_BYTES_PER_WEIGHT, SPARE_LOG_BYTES
-from splittune.replication.formats.pool_record import MANIFEST_BLOB, PoolRecord, get_part_blob_name
+from splittune.replication.formats.pool_record import MANIFEST_BLOB, Manifest, PoolRecord, get_part_blob_name
 from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog, get_snapshot_blob_name
 from splittune.replication.state.replica import Replica
 from splittune.replication.storage.committed_log import CONTENT_BLOB_PREFIX, CommittedLog, DeletionScope
@@ -28,7 +31,8 @@ _ROUND_BYTES_PER_WEIGHT = 1
 class _Round(NamedTuple):
     entry: LogEntry
     manifest_hash: bytes
-    blobs: Mapping[str, Buffer]
+    manifest: bytes
+    updates: Mapping[int, Buffer]  # By part.
     follows_snapshot: bool
 
 
@@ -66,6 +70,8 @@ class LogWriter:
         self._signal = ChangeSignal()
         self._next_round: _Round | None = None
         self._snapshot: _Snapshot | None = None  # The latest request, until it has ended.
+        self._snapshot_progress = 0.0  # The share of its parts that the last snapshot has exported.
+        self._free_round_count = 0  # At the start of `_snapshot`, if the log has no spare space.
         self._write_start_time: float | None = None  # Of the round that is being written.
         self._errors: dict[int, OSError] = {}  # The last one, by its entry's epoch.
 
@@ -74,15 +80,16 @@ class LogWriter:
         return self._snapshot is not None
 
     def submit_round(
-        self, entry: LogEntry, manifest_hash: bytes, blobs: Mapping[str, Buffer], *, follows_snapshot: bool
+        self, entry: LogEntry, manifest: Manifest, updates: Mapping[int, Buffer], *, follows_snapshot: bool
     ) -> None:
         """Write entry, unless a later one is submitted before the disk is free.
 
         It follows the history of its parent, and with follows_snapshot the snapshot of the same name. So an
         intact entry shows that its disk has all that a vote requires.
         """
-        self._committed_log.cache_manifest(entry, bytes(blobs[MANIFEST_BLOB]))
-        self._next_round = _Round(entry, manifest_hash, blobs, follows_snapshot)
+        encoded_manifest = msgspec.msgpack.encode(manifest)
+        self._committed_log.cache_manifest(entry, encoded_manifest)
+        self._next_round = _Round(entry, manifest.compute_hash(), encoded_manifest, updates, follows_snapshot)
         self._signal.notify()
 
     def submit_snapshot(self, entry: LogEntry, parts: Sequence[int]) -> None:
@@ -163,6 +170,8 @@ class LogWriter:
                     states = await run_all(map(replica.export_part, batch))
                 for name, state in zip(names, states, strict=True):
                     yield name, state
+                self._snapshot_progress = (start + len(batch)) / len(parts)
+                self._signal.notify()
             if content_id:
                 yield CONTENT_BLOB_PREFIX + content_id.hex(), b""
                 if manifest:
@@ -183,7 +192,7 @@ class LogWriter:
                         raise
                     await self._log.stream_entry(entry, export_parts())
             self._committed_log.add_entry(
-                entry, part_count=len(parts), last_part_version=max(versions), content_id=content_id
+                entry, parts, last_part_version=max(versions), content_id=content_id
             )
             return True
         return False
@@ -205,12 +214,15 @@ class LogWriter:
         try:
             scope = DeletionScope.SUPERSEDED | DeletionScope.UNCONFIRMED
             has_space = await self.reclaim_space(SPARE_LOG_BYTES, scope)
+            self._snapshot_progress = 0.0
+            self._free_round_count = 0 if has_space else self._count_free_rounds()
             if not await self._reuse_snapshot(snapshot.entry, allows_link=not has_space):
                 await self.write_snapshot(
                     *snapshot, lambda: self._snapshot is snapshot and self._replica.version is not None
                 )
         except OSError as error:
             self._errors = {snapshot.entry.epoch: error}
+        self._free_round_count = 0
         if self._snapshot is snapshot:
             self._snapshot = None
 
@@ -225,13 +237,12 @@ class LogWriter:
             except OSError:  # Some file systems have no links.
                 await self._log.delete_entry(entry)
                 return False
-        part_count = len(self._replica.part_versions)
-        self._committed_log.add_entry(entry, part_count=part_count, last_part_version=entry.version - 1)
+        self._committed_log.add_entry(entry, self._replica.part_versions, last_part_version=entry.version - 1)
         return True
 
     async def _write_rounds(self) -> None:
         while True:
-            await self._signal.wait_until(self._is_round_ready)
+            await self._signal.wait_until(lambda: self._is_round_ready() and not self._is_snapshot_behind())
             if self._is_log_full() and not await self.reclaim_space(SPARE_LOG_BYTES) and self._is_log_full():
                 await self._signal.wait_until(lambda: not self.is_writing_snapshot)
                 if not await self.reclaim_space(SPARE_LOG_BYTES) and self._is_log_full():
@@ -253,8 +264,15 @@ class LogWriter:
             or pending.entry._replace(kind=EntryKind.SNAPSHOT) in self._committed_log
         )
 
+    def _count_free_rounds(self) -> int:
+        return max(0, self._max_round_count - self._committed_log.count_rounds())
+
     def _is_log_full(self) -> bool:
-        return self._committed_log.count_rounds() >= self._max_round_count
+        return not self._count_free_rounds()
+
+    def _is_snapshot_behind(self) -> bool:
+        """Return whether the log would be full before the snapshot ends, at their rates so far."""
+        return self._count_free_rounds() < (1 - self._snapshot_progress) * self._free_round_count
 
     async def _write_next_round(self) -> None:
         pending, self._next_round, self._write_start_time = self._next_round, None, get_time()
@@ -264,9 +282,10 @@ class LogWriter:
             if entry.epoch not in self._errors:
                 # The commit may move the watermark past the only other durable copy of these records.
                 await self._flush_history()
+                blobs = {get_part_blob_name(part): update for part, update in pending.updates.items()}
                 async with self._open_entry(entry):
-                    await self._log.write_entry(entry, pending.blobs)
-                self._committed_log.add_entry(entry, manifest_hash=pending.manifest_hash)
+                    await self._log.write_entry(entry, {MANIFEST_BLOB: pending.manifest, **blobs})
+                self._committed_log.add_entry(entry, pending.updates, manifest_hash=pending.manifest_hash)
         except OSError as error:
             self._errors = {entry.epoch: error}
         finally:

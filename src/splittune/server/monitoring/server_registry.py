@@ -28,6 +28,7 @@ from splittune.server.statistics.site_refusals import SiteCounts, SiteRefusals
 MAX_WRITE_INTERVAL_SECONDS = 60.0
 _MIN_WRITE_INTERVAL_SECONDS = 3.0  # Unless the epoch changes.
 _POLL_SECONDS = 0.5
+_MAX_OBSERVER_DISTANCE = 3  # So many servers on each side keep the counts that a server cannot store.
 _MIN_REMOVED_AGE_SECONDS = 24 * 3600
 _PREFIX = "roster/"  # The stored keys keep this name.
 
@@ -150,9 +151,9 @@ class RecordPublisher:
         member: Member,
         info: MemberInfo,
         refusals: SiteRefusals,
-        poll_peers: Callable[[], Awaitable[object]],
+        poll_peers: Callable[[int], Awaitable[object]],
     ) -> None:
-        """poll_peers must pass the servers' current reports to `refusals.observe_reports`."""
+        """poll_peers is `ServerPoller.fetch_reports`, which calls `refusals.observe_reports`."""
         self._registry = registry
         self._member = member
         self._info = info
@@ -199,7 +200,7 @@ class RecordPublisher:
     async def _load_previous_entry(self) -> None:
         registry, refusals, member_id = self._registry, self._refusals, self._info.member_id
         # A peer forgets the unstored counts only after it has stored them, so the store is read second.
-        await self._poll_peers()
+        await self._poll_peers(_MAX_OBSERVER_DISTANCE)
         await self._store_peer_counts()
         await registry.refresh_entries()
         previous = registry.entries.get(member_id)
@@ -227,7 +228,7 @@ class RecordPublisher:
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if not self._member.is_serving:
-                await self._poll_peers()
+                await self._poll_peers(_MAX_OBSERVER_DISTANCE)
                 self._refusals.keep_reported_counts(self._registry.get_refusal_counts())
                 await asyncio.sleep(_MIN_WRITE_INTERVAL_SECONDS - _POLL_SECONDS)
 

@@ -28,9 +28,17 @@ class ServerPoller:
         self._peers = peers
         self._registry = registry
 
-    async def fetch_reports(self) -> list[ServerReport]:
-        """Return the reports of the servers that answer, which include this one."""
+    async def fetch_reports(self, max_distance: int | None = None) -> list[ServerReport]:
+        """Return the reports of the servers that answer, which include this one.
+
+        max_distance selects the servers that are so close to this one in the cyclic order of their ids.
+        """
         infos, member_ids = self._get_servers()
+        if max_distance is not None:
+            ids = sorted(infos)
+            index = ids.index(self._info.member_id)
+            ids = [ids[(index + offset) % len(ids)] for offset in range(-max_distance, max_distance + 1)]
+            infos = {key: infos[key] for key in ids}
         listed_ids = {*self._select_ids(set(member_ids), infos), self._info.member_id}
         fetches = [
             self._fetch_report(info)

@@ -1,15 +1,23 @@
 import asyncio
 import base64
+import dataclasses
+import math
 from http.client import HTTPException
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from aiohttp import test_utils, web
 
+from splittune.common.concurrency import ChangeSignal
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
 from splittune.operations.pool_creation import create_pool
+from splittune.replication.adapters.metadata import etcd
 from splittune.replication.adapters.metadata.etcd import EtcdMetadataStore, EtcdSettings
+from splittune.replication.cluster.pool_view import PoolView
+from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, encode_record
+from splittune.replication.interface import MemberInfo
 from splittune.replication.ports import MetadataUnavailableError
 from tests.support.etcd import EtcdCluster
 from tests.support.jobs import copy_tiny_job
@@ -88,6 +96,64 @@ def test_applied_swap_with_a_lost_response_raises(single_member, fault):
                 finished.set()
                 assert applied.is_set()
                 assert await store.compare_and_swap("key", b"1", b"2")
+
+    asyncio.run(run_scenario())
+
+
+def test_repeated_prefix_read_transfers_only_changes_and_notices_a_restore(tmp_path):
+    async def run_scenario(cluster):
+        async def forward_request(request):
+            response = cluster.post_request(0, request.path, await request.json())
+            entry_counts.append(len(response.get("kvs", ())))
+            return web.json_response(response)
+
+        entry_counts, values = [], {f"key/{index}": b"old" for index in range(5)}
+        async with (
+            test_utils.RawTestServer(forward_request) as proxy,
+            EtcdMetadataStore(cluster.build_settings(timeout_seconds=60)) as writer,
+            EtcdMetadataStore(
+                EtcdSettings(endpoints=[str(proxy.make_url("/"))], timeout_seconds=60, failover_seconds=60)
+            ) as reader,
+        ):
+            for key, value in values.items():
+                await writer.put(key, value)
+            cluster.save_backup(tmp_path / "backup.db")
+            assert await reader.get_prefix("key/") == await reader.get_prefix("key/") == values
+            await writer.put("key/1", b"new")
+            assert await reader.get_prefix("key/") == values | {"key/1": b"new"}
+            assert entry_counts == [5, 0, 1]
+
+            cluster.restore_backup(tmp_path / "backup.db")
+            assert await reader.get_prefix("key/") == values
+
+    with EtcdCluster(tmp_path) as cluster, mock.patch.object(etcd, "_MAX_PREFIX_READ_AGE_SECONDS", math.inf):
+        asyncio.run(run_scenario(cluster))
+
+
+def test_commit_takes_another_endpoint_while_the_first_is_silent(single_member):
+    async def run_scenario():
+        finished = asyncio.Event()
+
+        async def apply_without_answer(request):
+            single_member.post_request(0, request.path, await request.json())
+            await finished.wait()
+            return web.Response(status=503)
+
+        record = PoolRecord(pool_id="pool", job_id="job", base_digest=b"")
+        settings = single_member.build_settings(prefix="/silent/", timeout_seconds=600)
+        async with EtcdMetadataStore(settings) as store:
+            await store.put(POOL_KEY, encode_record(record))
+        async with test_utils.RawTestServer(apply_without_answer) as proxy:
+            settings = dataclasses.replace(
+                settings, endpoints=[str(proxy.make_url("/")), *settings.endpoints]
+            )
+            async with EtcdMetadataStore(settings) as store, asyncio.timeout(60):
+                info = MemberInfo(member_id="server", incarnation="", peer_address="", url="")
+                view = PoolView(store, info, ChangeSignal())
+                view.record = record
+                assert await view.swap_record(record, record.raise_epoch((info,)))
+                assert view.record.members == (info,)
+                finished.set()
 
     asyncio.run(run_scenario())
 

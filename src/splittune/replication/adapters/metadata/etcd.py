@@ -2,11 +2,12 @@
 
 A read goes to further endpoints while earlier ones are silent. A write is sent at most once: a second
 copy of a compare-and-swap could report False for a swap that the first copy made, and a delayed copy
-of a put could overwrite a later value.
+of a put could overwrite a later value. While a write is unanswered, the next one takes another endpoint.
 
 Before 3.4.42, 3.5.28 and 3.6.9, etcd can answer a linearizable range with an old value after one of its
 processes was paused (etcd issue 20418). `get` therefore reads inside a write transaction, which the Raft
-log orders after every completed write. `get_prefix` is a plain range, so polling with it writes nothing.
+log orders after every completed write. `get_prefix` is a plain range, so polling with it writes nothing,
+and it transfers only the keys that have changed since the previous call (journal/1661).
 """
 
 import asyncio
@@ -17,7 +18,7 @@ import ssl
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import aiohttp
 import msgspec
@@ -30,6 +31,8 @@ from splittune.replication.ports import MetadataFullError, MetadataUnavailableEr
 _REQUEST_HEADERS = {"Content-Type": "application/json", "Grpc-Metadata-hasleader": "true"}
 _ROOT_PREFIX = "/splittune/"
 _ALL_KEYS: dict[str, object] = {"key": b"\0", "range_end": b"\0"}
+# Between two reads that are further apart, etcd may have been restored, and have reused its revisions.
+_MAX_PREFIX_READ_AGE_SECONDS = 3.0
 _NO_SPACE_ERROR = b"database space exceeded"
 _NO_SPACE_MESSAGE = (
     "etcd has raised its NOSPACE alarm and refuses writes; run `etcdctl compact REVISION`, "
@@ -98,6 +101,7 @@ class _Header(msgspec.Struct):
 class _Entry(msgspec.Struct):
     key: bytes
     value: bytes = b""
+    mod_revision: int = 0
 
 
 class _Range(msgspec.Struct):
@@ -114,6 +118,7 @@ class _EtcdResponse(msgspec.Struct):
 
     header: _Header
     kvs: list[_Entry] = msgspec.field(default_factory=list)
+    count: int = 0  # Of the keys in the range, whatever the filters omit from kvs.
     succeeded: bool = False
     responses: list[_OperationResponse] = msgspec.field(default_factory=list)
 
@@ -125,6 +130,12 @@ class _KeyRead:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     sent_event_index: int = -1
     value: bytes | None = None
+
+
+class _PrefixRead(NamedTuple):
+    values: dict[str, bytes]
+    mod_revision: int  # The highest of values. A later write has a higher one, unless etcd is restored.
+    send_time: float
 
 
 class _EtcdRequestError(Exception):
@@ -145,6 +156,7 @@ class EtcdMetadataStore:
         self._revision = 0
         self._event_indexes = itertools.count()  # Orders the calls of `get` and their requests.
         self._key_reads: defaultdict[str, _KeyRead] = defaultdict(_KeyRead)
+        self._prefix_reads: dict[str, _PrefixRead] = {}  # The last of each prefix, unless that failed.
         connector = aiohttp.TCPConnector(ssl=create_tls_context(settings))
         timeout = aiohttp.ClientTimeout(connect=settings.timeout_seconds / len(self._endpoints))
         self._session = aiohttp.ClientSession(connector=connector, timeout=timeout, headers=_REQUEST_HEADERS)
@@ -173,9 +185,24 @@ class EtcdMetadataStore:
             return read.value
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        request = _build_range(self._settings.prefix + prefix)
-        entries = (await self._send_read("range", request, self._compute_deadline())).kvs
-        return {entry.key.decode().removeprefix(self._settings.prefix): entry.value for entry in entries}
+        now, root, deadline = (
+            asyncio.get_running_loop().time(),
+            self._settings.prefix,
+            self._compute_deadline(),
+        )
+        previous = self._prefix_reads.pop(prefix, None)
+        if previous is None or now > previous.send_time + _MAX_PREFIX_READ_AGE_SECONDS:
+            previous = _PrefixRead({}, 0, now)
+        request = _build_range(root + prefix) | {"min_mod_revision": previous.mod_revision + 1}
+        response = await self._send_read("range", request, deadline)
+        values = previous.values | {e.key.decode().removeprefix(root): e.value for e in response.kvs}
+        if previous.values and (
+            len(values) != response.count or response.header.revision < previous.mod_revision
+        ):
+            return await self.get_prefix(prefix)  # A key was deleted, or etcd was restored.
+        mod_revision = max((entry.mod_revision for entry in response.kvs), default=previous.mod_revision)
+        self._prefix_reads[prefix] = _PrefixRead(values, mod_revision, now)
+        return dict(values)
 
     async def list_prefixes(self, key: str) -> list[str]:
         """Return every prefix under which this etcd has key."""
@@ -252,12 +279,12 @@ class EtcdMetadataStore:
         try:
             async with asyncio.timeout(self._settings.timeout_seconds):
                 for endpoint in list(self._endpoints):
+                    self._endpoints.sort(key=endpoint.__eq__)  # Until it answers.
                     try:
                         return await self._post_request(endpoint, method, request)
                     except _ConnectError as error:
                         failures.append(str(error))
         except (TimeoutError, _EtcdRequestError) as error:
-            self._endpoints.sort(key=lambda candidate: candidate == endpoint)
             failures.append(str(error) or self._describe_timeout(endpoint))
         raise MetadataUnavailableError(f"etcd is unavailable: {'; '.join(failures)}")
 

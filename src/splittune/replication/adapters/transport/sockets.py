@@ -90,7 +90,7 @@ def configure_connection(connection: socket.socket, user_timeout_seconds: float)
     options = {
         "TCP_NODELAY": 1,
         "TCP_NOTSENT_LOWAT": _MAX_UNSENT_BYTES,
-        "TCP_KEEPIDLE": 2,
+        "TCP_KEEPIDLE": 10,  # An idle server has four connections with each peer.
         "TCP_KEEPINTVL": 1,
         "TCP_USER_TIMEOUT": round(user_timeout_seconds * 1000),
     }
