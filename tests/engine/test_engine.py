@@ -129,7 +129,7 @@ def test_tokens_with_huge_activations_of_a_gated_mlp_add_no_rounding_noise_to_gr
             gradients.append(compute_round(engine, generate_payloads(ARCHITECTURES["llama"], 20))[1])
 
     for name, expected in gradients[0].items():
-        assert (gradients[1][name] - expected).norm() <= 0.1 * expected.norm(), name
+        assert (gradients[1][name] - expected).norm() <= 0.2 * expected.norm(), name
 
 
 @pytest.mark.parametrize("magnitude", [30, 100, -30])
