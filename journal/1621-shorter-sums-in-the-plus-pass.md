@@ -28,8 +28,12 @@ needs little precision, so it keeps one sum for 512 values, with codes of half t
 | Sums of 256 | 0.15; 0.0054 | 0.15; 0.0085 | 0.02; 0.0022 | 0.26; 0.0095 | 1.025 |
 | **Sums of 128** | 0.11; 0.0042 | 0.18; 0.0075 | 0.03; 0.0023 | 0.27; 0.0091 | 1.03 to 1.045 |
 
-**A float16 upload can exceed the bounds by itself.** The trained sample does so with float32 products too, as does SmolLM2. The device has discarded those bits, so no server can
-meet the bounds there. Only an upgrade of the device does.
+**Result.** On 16,600 steps with `int14_10`, the largest error is 0.12 and each sample's RMS at most 0.0044, against 0.16 and 0.0059 before. `docs/guarantees.md` has the samples.
+
+**With float16 uploads, the bounds are still missed.** Float32 products exceed one of them in four of the seven samples, because the device has discarded those bits. The spans exceed
+one in three. The worst is a held-out seed, with 0.31 and 0.0113, against 0.22 and 0.0091 in float32 and 0.23 and 0.0089 before: there the two roundings have the same sign in
+the worst steps. By the variances, the products add about 10% to float16's RMS, instead of 15 to 25%. To add nothing, those steps would need a second packed copy of the weights and
+twice the time. That was not built.
 
 **The spills.** LLVM does not align the stack for spilled vectors, so the sums of earlier spans crossed cache lines. An aligned buffer cut the spans' cost by a quarter.
 

@@ -34,3 +34,20 @@ L2 cache, so they probably held every miss buffer while the loop's own loads wai
 | Microbatches of 96, 144, 256 or 384 tokens | Within the engine's noise of 5%. At 256, the weight gradients take 6% less. |
 
 With AVX2, a block has only 12 lines to prefetch, and the changes together are within 1% of the burst.
+
+Rounding whole depth blocks to int16 with a constant width, and so without a branch for each load, made that kernel 1.2 to 1.3 times as fast, or 0.4% of a round.
+
+## Result
+
+CPU time for each token against 4c1d67b, in alternating rounds on 2 or 3 threads of an overloaded Zen 4: the median ratio and its quartiles. It includes the cost of 1621.
+
+| Model; instructions | Tokens; rounds | Before 1620 | Now | Target |
+|---|---|---|---|---|
+| Reference; VNNI | 8,009; 9 | 1.68 (1.58 to 1.71) | 1.78 (1.69 to 1.79) | 1.75, then 2 |
+| Reference; AVX2 only | 4,066; 11 | 1.36 (1.30 to 1.46) | **1.54** (1.38 to 1.62) | 1.6 |
+| Pythia-1.4b's shapes, two blocks and 4,096 tokens of vocabulary; VNNI | 2,416; 5 | | 1.84 (1.77 to 1.87) | 1.6 |
+
+The first column's code had 1.72 to 1.83 and 1.47 on a quieter machine (1432). No Zen 5 was measured.
+
+**What remains.** The depth loops take 75% of a round, their prologues, spans and epilogues 9%, rounding and packing 6%, attention 4%, and the other kernels 6%. With all operands in the L1 cache, the bare
+loop is only 6% faster. So a large gain needs fewer multiplications, and both Strassen and a head in bytes would spend precision that 1621 has just bought.
