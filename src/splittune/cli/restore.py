@@ -46,8 +46,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     manifest = asyncio.run(restore_pool())
     text = (
         f"Restored version {manifest.version} ({manifest.step_count:,} steps).\n"
-        "Start this server, and the others with empty data directories. Then repeat the revocations and "
-        f"site limits made after {manifest.created_at:%Y-%m-%d %H:%M} UTC. "
+        "Start this server, and the others with empty data directories. Then repeat the revocations, "
+        f"site limits and device resets and moves made after {manifest.created_at:%Y-%m-%d %H:%M} UTC. "
         "No device is served until you run `splittune confirm-access`."
     )
     print_result(arguments, manifest, text + manifest.describe_missing_data())
