@@ -16,6 +16,7 @@ from llvmlite import ir
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import (
+    HAS_AVX512,
     HAS_SEPARATE_ADDERS,
     Intrinsic,
     compile_inline,
@@ -247,7 +248,8 @@ def quantize_rows(
     operands = _Operands(source, subtrahend, factors, target)
     for row in range(0, source.row_count, _STRIP_HEIGHT):
         for start in range(0, source.column_count, DEPTH_BLOCK_SIZE):
-            if start + DEPTH_BLOCK_SIZE <= source.column_count:  # The constant removes each load's branch.
+            count = min(DEPTH_BLOCK_SIZE, source.column_count - start)
+            if HAS_AVX512 and count == DEPTH_BLOCK_SIZE:  # The constant removes each load's branch.
                 _quantize_strip(operands, is_left, row, start, DEPTH_BLOCK_SIZE, workspace)
             else:
-                _quantize_strip(operands, is_left, row, start, source.column_count - start, workspace)
+                _quantize_strip(operands, is_left, row, start, count, workspace)

@@ -4,6 +4,7 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.engine.kernels.codegen.compilation import (
+    HAS_AVX2,
     HAS_AVX512,
     HAS_SEPARATE_ADDERS,
     compile_inline,
@@ -62,9 +63,13 @@ from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 if HAS_SEPARATE_ADDERS:
     _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (LANE_COUNT // RUN_LENGTH))
     _INT16_SHAPE = BlockShape(True, 11, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
-else:
+    _GRADIENT_RUN_LENGTHS: tuple[int, ...] = (2, 1, 1)
+elif HAS_AVX2:
     _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * LANE_COUNT)
-    _INT16_SHAPE = _BYTE_SHAPE._replace(is_int16=True)
+    _INT16_SHAPE, _GRADIENT_RUN_LENGTHS = _BYTE_SHAPE._replace(is_int16=True), (1,) * RUN_LENGTH
+else:  # The engine then multiplies in float32, and unrolled loops would take minutes to compile.
+    _BYTE_SHAPE = BlockShape(False, 6, WEIGHT_PANEL_WIDTH, (1,))
+    _INT16_SHAPE, _GRADIENT_RUN_LENGTHS = _BYTE_SHAPE._replace(is_int16=True), (1,)
 _BLOCK_HEIGHT = _BYTE_SHAPE.row_count
 _TALL_GRADIENT_BLOCK_HEIGHT = 5 if HAS_SEPARATE_ADDERS else 6  # Divides PANEL_WIDTH - 4.
 _GRADIENT_BLOCK_HEIGHT = 4
@@ -79,9 +84,7 @@ _multiply_byte_block, _multiply_short_byte_block, _multiply_int16_block, _multip
     for shortfall in (0, 1)
 )
 _multiply_tall_gradient_block, _multiply_gradient_block = (
-    build_integer_microkernel(
-        BlockShape(False, height, BLOCK_WIDTH, (2, 1, 1) if HAS_SEPARATE_ADDERS else (1,) * RUN_LENGTH, True)
-    )
+    build_integer_microkernel(BlockShape(False, height, BLOCK_WIDTH, _GRADIENT_RUN_LENGTHS, True))
     for height in (_TALL_GRADIENT_BLOCK_HEIGHT, _GRADIENT_BLOCK_HEIGHT)
 )
 
