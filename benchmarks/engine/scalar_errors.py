@@ -73,9 +73,9 @@ def compute_exact_steps(
 
 
 def load_weights(engine: Engine, weights: Weights) -> None:
-    tensors = TiledTensors(engine.settings.architecture.get_back_shapes(engine.settings.cut_layer))
-    for name, values in tensors.by_name.items():
-        values[:] = weights[name].numpy()
+    """Adapters that weights lacks keep their initial values."""
+    shapes = {name: weight.shape for name, weight in engine.weights.items()}
+    tensors = TiledTensors(shapes, {**engine.weights, **weights})
     for index, tile in enumerate(engine.tiles):
         engine.import_tile(index, tensors.get_tile(tile).tobytes())
 
