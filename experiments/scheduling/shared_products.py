@@ -18,12 +18,12 @@ from splittune.protocol.messages import StepPayload
 rng = np.random.default_rng(0)
 
 
-def build_steps(engine, lengths):
+def build_steps(engine, lengths, note_length=16):
     steps = []
     for length in lengths:
         passes = rng.standard_normal((1, length, engine.settings.architecture.hidden_size), np.float32)
         plus, minus = encode_passes(np.concatenate([passes, 1.001 * passes]), DEFAULT_ENCODING)
-        note_lengths = np.diff([*range(0, length, 16), length]).astype("<u2").tobytes()
+        note_lengths = np.diff([*range(0, length, note_length), length]).astype("<u2").tobytes()
         labels = rng.integers(4096, size=length).astype("<i4").tobytes()
         steps.append(
             StepPayload(
@@ -59,7 +59,7 @@ large, small = (load_engine(JobDirectory(Path(path)), int(sys.argv[3])) for path
 lengths = rng.lognormal(np.log(32) - 0.18, 0.6, 256).astype(int).clip(1, 256)
 trace = large._scheduler._trace
 codes = {"shared": trace.code, "unshared": trace.code._replace(part_weight_count=2**40)}
-rounds = {"20 steps": build_steps(large, lengths[:20]), "one step of 128": build_steps(large, [128])}
+rounds = {"20 steps": build_steps(large, lengths[:20]), "one note of 128": build_steps(large, [128], 128)}
 for _ in range(3):
     time_round("reference", small, build_steps(small, lengths))
     for round_name, steps in rounds.items():

@@ -19,7 +19,7 @@ def test_adapters_get_shorter_rounds_and_their_own_rates():
         build_rank_sections(None, 64, learning_rate=0.05),
     )
     assert build_rank_sections(None, 0) == whole
-    assert 10 * adapted.pool.target_round_seconds < whole.pool.target_round_seconds
+    assert 8 * adapted.pool.target_round_seconds < whole.pool.target_round_seconds
     assert build_rank_sections(None, 1).pool.target_round_seconds == adapted.pool.target_round_seconds
     assert adapted.training.learning_rate == 0.05
     assert adapted.training.head_learning_rate > whole.training.head_learning_rate

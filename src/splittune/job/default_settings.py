@@ -14,8 +14,9 @@ from splittune.job.training_settings import TrainingSettings
 
 _REFERENCE_BACK_SIZE = 15_000_000  # The parameter count for which the default round time was chosen.
 _ROUND_TIME_POWER = 0.8
-# Frozen weights are not exchanged, but a round must be long enough to compute the longest step.
-_FROZEN_WEIGHT_COST = 1 / 24
+# Relative to a trained matrix's weight. A factor is exchanged with more bits. A frozen weight is not
+# exchanged, but a round must be long enough to compute the longest step (journal/1721).
+_FACTOR_WEIGHT_COST, _FROZEN_WEIGHT_COST = 1.5, 1 / 16
 # A large model's rounds are so long that snapshots cost little, and a restart must read all rounds since one.
 _LARGE_SIZE_RATIO = 10
 _LARGE_SNAPSHOT_INTERVAL_VERSIONS = 10
@@ -60,7 +61,8 @@ def _build_pool_defaults(architecture: Architecture, cut_layer: int, adapter_ran
     # memory of the activations limits a large model's round to fewer tokens (journal/0292).
     trained_count = count_parameters(get_trained_shapes(architecture, cut_layer, adapter_rank))
     frozen_cost = _FROZEN_WEIGHT_COST * count_parameters(architecture.get_back_shapes(cut_layer))
-    size_ratio = max(trained_count, frozen_cost) / _REFERENCE_BACK_SIZE
+    trained_cost = _FACTOR_WEIGHT_COST * trained_count if adapter_rank else trained_count
+    size_ratio = max(trained_cost, frozen_cost) / _REFERENCE_BACK_SIZE
     round_seconds = round(PoolSettings().target_round_seconds * max(1, size_ratio) ** _ROUND_TIME_POWER, 1)
     # An exchange that fills the links for seconds also delays heartbeats (journal/0244).
     peer_timeout_seconds = max(PoolSettings().peer_timeout_seconds, round(round_seconds / 5, 1))
