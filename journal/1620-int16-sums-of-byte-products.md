@@ -21,7 +21,7 @@ have an L2 norm of at most 180 in both operands, so by Cauchy-Schwarz the true s
 to AVX2. **The estimate of 1.25 was too high:** with a busy SMT sibling, the number of instructions counts, and not that of multiplications. 1622 has the final ratios.
 
 **Cost.** The matrices' gradients of 150 steps of the reference model differ from float32's by 6.0 to 6.7%, against 3.0 to 3.2% before, and 4.7 to 5.0% with the 7-bit codes of
-AMD's VNNI (0280). Scalars do not depend on them.
+AMD's VNNI (0280). Scalars do not depend on them. The quality table's case of 2,000 small devices gave 49.44 (3.162) in one run, against 49.6 (3.14), and its gap of 0.56 is within the limit of 1.5.
 
 **No gain:** `vpbroadcastd` instead of `vbroadcastss`, which mattered for pairs (1431), changed the AVX2 loops by less than 0.5%.
 

@@ -30,8 +30,8 @@ needs little precision, so it keeps one sum for 512 values, with codes of half t
 
 **Result.** On 16,600 steps with `int14_10`, the largest error is 0.12 and each sample's RMS at most 0.0044, against 0.16 and 0.0059 before. `docs/guarantees.md` has the samples.
 
-**With float16 uploads, the bounds are still missed.** Float32 products exceed one of them in four of the seven samples, because the device has discarded those bits. The spans exceed
-one in three. The worst is a held-out seed, with 0.31 and 0.0113, against 0.22 and 0.0091 in float32 and 0.23 and 0.0089 before: there the two roundings have the same sign in
+**With float16 uploads, the bounds are still missed.** Float32 products exceed one of them in four of the seven samples, because the device has discarded those bits. The int16 products
+do in three. The worst is a held-out seed, with 0.31 and 0.0113, against 0.22 and 0.0091 in float32 and 0.23 and 0.0089 before: there the two roundings have the same sign in
 the worst steps. By the variances, the products add about 10% to float16's RMS, instead of 15 to 25%. To add nothing, those steps would need a second packed copy of the weights and
 twice the time. That was not built.
 

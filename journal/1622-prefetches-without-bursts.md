@@ -44,10 +44,14 @@ CPU time for each token against 4c1d67b, in alternating rounds on 2 or 3 threads
 | Model; instructions | Tokens; rounds | Before 1620 | Now | Target |
 |---|---|---|---|---|
 | Reference; VNNI | 8,009; 9 | 1.68 (1.58 to 1.71) | 1.78 (1.69 to 1.79) | 1.75, then 2 |
+| The same, later | 8,009; 11 | 1.72 (1.69 to 1.78) | 1.74 (1.60 to 1.79) | |
 | Reference; AVX2 only | 4,066; 11 | 1.36 (1.30 to 1.46) | **1.54** (1.38 to 1.62) | 1.6 |
+| The same, later | 4,066; 15 | | 1.60 (1.52 to 1.64) | |
 | Pythia-1.4b's shapes, two blocks and 4,096 tokens of vocabulary; VNNI | 2,416; 5 | | 1.84 (1.77 to 1.87) | 1.6 |
 
-The first column's code had 1.72 to 1.83 and 1.47 on a quieter machine (1432). No Zen 5 was measured.
+With VNNI, the median times fell by 4 and 3%, which is near the noise. The earlier code had 1.72 to 1.83 and 1.47 on a quieter machine (1432). No Zen 5 was measured.
+
+**Compile time.** The unrolled loops took about 50 s more to compile for SSE2, which emulates them and never calls them. That made a test of a mixed pool time out, so they are not unrolled there.
 
 **What remains.** The depth loops take 75% of a round, their prologues, spans and epilogues 9%, rounding and packing 6%, attention 4%, and the other kernels 6%. With all operands in the L1 cache, the bare
 loop is only 6% faster. So a large gain needs fewer multiplications, and both Strassen and a head in bytes would spend precision that 1621 has just bought.
