@@ -35,6 +35,9 @@ class ConstantTrainer:
     def stage_update(self, version, tile_index, update):
         pass
 
+    def get_state_offset(self, update):
+        return len(update) * 2 // 5
+
     async def compute_steps(self, version, payloads, emit_gradient, report):
         report.set_dropped_step_count(0)
         for tile_index in range(len(self.tile_sizes)):

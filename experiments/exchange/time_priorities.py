@@ -10,18 +10,17 @@ multiplied, by --slowdown; the printed times are divided by it again. A window o
 import argparse
 import asyncio
 import collections
-import ctypes
 import multiprocessing
 import os
 import statistics
 import struct
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 
 import uvloop
 
+from benchmarks.pool.exchange import connect_member, run_commands
 from splittune.common.secrets import create_secrets
 from splittune.replication.adapters.transport import uplink
 from splittune.replication.adapters.transport.network import TcpNetwork
@@ -29,22 +28,6 @@ from splittune.replication.adapters.transport.network import TcpNetwork
 HEADER = struct.Struct("<BI")
 GRADIENT, UPDATE = range(2)
 TILE_COUNT, FIRST_BLOCK_TILE_COUNT = 57, 12
-CLONE_NEWNET = 0x40000000
-
-
-def run_commands(commands):
-    subprocess.run(["sh", "-ec", commands], check=True)
-
-
-def connect_member(arguments, rank, parent_id):
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
-    limit = f"root tbf rate {8 * arguments.link_mb_per_second / arguments.slowdown}mbit burst 64kb limit 64mb"
-    run_commands(f"""
-        ip link add name uplink mtu 60000 type veth peer name port{rank} mtu 60000 netns {parent_id}
-        ip address add 192.0.2.{rank + 1}/24 dev uplink; ip link set uplink up
-        tc qdisc add dev uplink {limit}
-        nsenter --net --target {parent_id} sh -ec '
-            ip link set port{rank} master switch up; tc qdisc add dev port{rank} {limit}'""")
 
 
 async def run_member(arguments, rank, secrets, barrier, results):

@@ -12,6 +12,7 @@ from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.codegen.matrices import Arena, build_table, view_array
 from splittune.engine.kernels.updates.encodings import sum_encoded
 from splittune.engine.kernels.updates.low_rank import get_factors_size
+from splittune.engine.optimizer import sum_gradients
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
 from tests.support.engines import (
     ARCHITECTURES,
@@ -49,6 +50,19 @@ def test_dominant_directions_do_not_add_to_the_error(element_type, shape):
     gradient, noise = generate_gradient(0, shape)
     error = decode_values(encode_values(gradient, element_type), shape) - gradient
     assert np.linalg.norm(error) < MAX_ERRORS[element_type] * np.linalg.norm(noise)
+
+
+@pytest.mark.parametrize("shape", [*SHAPES, (1, 700), (64, 200)])
+@pytest.mark.parametrize("encoding", [TensorEncoding.COMPRESSED, TensorEncoding.FLOAT32])
+def test_sum_of_gradients_is_close_to_that_of_their_values(encoding, shape):
+    rng = np.random.default_rng(0)
+    gradients = [encode_values(rng.normal(size=shape).astype(np.float32), ElementType.INT8) for _ in range(5)]
+    expected = sum(decode_values(gradient, shape) for gradient in gradients)
+
+    error = decode_values(sum_gradients(shape, gradients, encoding), shape) - expected
+
+    max_error = 1e-6 if encoding is TensorEncoding.FLOAT32 else MAX_ERRORS[ElementType.LOW_RANK_LEVELS_16]
+    assert np.linalg.norm(error) < max_error * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize("element_type", [ElementType.LEVELS_4, *MAX_ERRORS])

@@ -112,6 +112,26 @@ def test_overlapping_rounds_equal_consecutive_rounds(trainer, rounds, seed):
     run_scenario(run_rounds())
 
 
+def test_optimizer_state_may_be_filled_in_after_a_round_has_read_its_update(trainer, rounds):
+    updates = rounds[0].updates
+    offsets = list(map(trainer.get_state_offset, updates))
+    assert all(0 < offset < len(update) for offset, update in zip(offsets, updates, strict=True))
+    buffers = [
+        memoryview(bytearray(update[:offset].ljust(len(update), b"\xff")))
+        for offset, update in zip(offsets, updates, strict=True)
+    ]
+
+    async def run_round():
+        stage_version(trainer, 1, buffers)
+        assert await compute_round(trainer, 1) == rounds[1].result
+        for buffer, update in zip(buffers, updates, strict=True):
+            buffer[:] = update
+        await trainer.commit_version(1)
+        assert await trainer.compute_digest() == rounds[1].digest
+
+    run_scenario(run_round())
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_only_the_last_staged_tile_of_each_matrix_wakes_the_threads(trainer, seed):
     tiles = trainer.engine.tiles

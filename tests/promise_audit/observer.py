@@ -85,6 +85,7 @@ def install_observer(directory: Path, sample_interval: int) -> None:
 
     async def observe_result(attempt, branch_tag):
         result, channel = await collect_result(attempt, branch_tag), attempt.channel
+        await result.is_complete.wait()
         updates = [result.updates[index] for index in range(len(attempt.plan.owners))]
         features = (
             getattr(attempt.proposer, "features", []) if attempt.plan.step_counts.get(channel.rank) else []

@@ -51,6 +51,12 @@ def add_update(tile, update):
     return tuple(map(sum, zip(tile, _PAIR.unpack(update), strict=True))) if update else tile
 
 
+def add_staged_update(tile, update):
+    """Like `add_update`, without reading the optimizer state, which may not have arrived."""
+    gradient = _PAIR.unpack(update)[0] if update else 0
+    return add_update(tile, update and _PAIR.pack(gradient, tile[0] + gradient))
+
+
 class SimulatedTrainer:
     """Integer weights that expose any lost, repeated or reordered update.
 
@@ -80,6 +86,9 @@ class SimulatedTrainer:
         if version > self.process.simulation.committed_version + 1:
             self.process.simulation.fault_counts["updates before the parent's commit"] += 1
             self.process.reach_point("overlapped stage")
+
+    def get_state_offset(self, update):
+        return _PAIR.size // 2
 
     async def commit_version(self, version):
         assert version == self.version + 1
@@ -154,10 +163,16 @@ class SimulatedTrainer:
         await self._signal.wait_until(lambda: all(key in self.staged_updates for key in list_keys()))
         assert version >= self.version
         updates = [self.staged_updates[key] for key in list_keys()]
-        return functools.reduce(add_update, updates, (self._old_weights or self.weights)[tile_index])
+        return functools.reduce(add_staged_update, updates, (self._old_weights or self.weights)[tile_index])
+
+    async def sum_gradients(self, tile_index, gradients):
+        await self.process.sleep(0.005)
+        return sum(int.from_bytes(value, "little") for value in gradients).to_bytes(8, "little")
 
     async def reduce_tile(self, version, tile_index, gradients, progress):
         state, _ = await self._read_tile(version, tile_index)
+        if last_update := self.staged_updates.get((version, tile_index)):
+            _, state = _PAIR.unpack(last_update)
         await self.process.sleep(0.01)
         gradient = sum(int.from_bytes(value, "little") for value in gradients)
         return _PAIR.pack(gradient, state + gradient)

@@ -12,6 +12,7 @@ from unittest import mock
 
 from splittune.protocol.durability import get_attainable_policy, is_durable
 from splittune.replication.cluster import heartbeats
+from splittune.replication.exchange import plan as exchange_plan
 from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
@@ -277,6 +278,11 @@ async def check_progress_during_fault(simulation):
     end_fault()
 
 
+def use_small_groups(group_size):
+    """Make a pool with more members than tiles exchange them through relays."""
+    return mock.patch.multiple(exchange_plan, _MAX_UNGROUPED_MEMBER_COUNT=0, _GROUP_SIZE=group_size)
+
+
 def run_schedule(seed):
     """Inject overlapping faults, let them end, and check every promise and that training continues."""
     simulation = Simulation(
@@ -342,6 +348,7 @@ def run_schedule(seed):
     with (
         use_small_segments(8) if seed % 17 < 8 else nullcontext(),
         mock.patch.object(heartbeats, "MAX_DIRECT_PEER_COUNT", 2) if seed // 1600 % 2 else nullcontext(),
+        use_small_groups(2) if seed % 31 < 12 else nullcontext(),
     ):
         simulation.run(inject_faults)
     return simulation

@@ -241,7 +241,7 @@ def test_schedules_fail_without_the_mechanism(remove_mechanism, monkeypatch):
     with pytest.raises((AssertionError, ValueError)):
         for seed in range(400):
             # These errors stop a server before the harness can detect a violation.
-            with contextlib.suppress(LookupError, PoolMismatchError):
+            with contextlib.suppress(LookupError, OverflowError, PoolMismatchError):
                 run_schedule(seed)
 
     monkeypatch.undo()

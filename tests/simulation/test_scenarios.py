@@ -12,6 +12,7 @@ from splittune.replication.interface import PoolUnavailableError
 from splittune.replication.membership.departure import Departure
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS, TILE_COUNT, SimulatedTrainer
+from tests.simulation.schedules import use_small_groups
 
 
 def run_after_warm_up(simulation):
@@ -51,10 +52,12 @@ async def measure_commit_gap(simulation, duration_seconds):
 
 @pytest.mark.parametrize("is_pool_wide", [False, True])
 @pytest.mark.parametrize("point", CRASH_POINTS)
+@use_small_groups(2)  # From five servers on.
 def test_power_loss_at_each_protocol_point(point, is_pool_wide):
     period = {"min_round_seconds": 0.02} if point.startswith(("overlapped", "discard")) else {}
     period |= {"target_round_seconds": 0.01} if point == "send TRUNCATE" else {}
-    simulation = Simulation(1, server_count=4, **period)
+    needs_large_pool = point in ("send GRADIENT_SUM", "send OPTIMIZER_STATE")
+    simulation = Simulation(1, server_count=6 if needs_large_pool else 4, **period)
 
     @run_after_warm_up(simulation)
     async def cut_power():

@@ -145,15 +145,27 @@ def copy_without_state(view: UpdateView, shape: MatrixShape) -> UpdateView:
     return update._replace(average_weight=view.average_weight, decay_fraction=view.decay_fraction)
 
 
+def get_state_offset(update: Buffer) -> int:
+    """Return the size in bytes of update without its optimizer state."""
+    if not _has_stateful_header(update):
+        return len(update)
+    matrix_bytes: int = _STATEFUL_HEADER.unpack_from(update)[-1]
+    return _STATEFUL_HEADER.size + matrix_bytes
+
+
+def _has_stateful_header(update: Buffer) -> bool:
+    return len(update) > _STATEFUL_HEADER.size and update[: _HEADER.size] == _STATEFUL_PREFIX
+
+
 def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     """Validate an update, which may be empty."""
     average_weight, decay_fraction, matrix, state = 1.0, 0.0, memoryview(update), memoryview(b"")
     if len(update) > _UPDATE_HEADER.size and matrix[: _HEADER.size] == _UPDATE_PREFIX:
         _, average_weight, decay_fraction = _UPDATE_HEADER.unpack_from(update)
         matrix = matrix[_UPDATE_HEADER.size :]
-    elif len(update) > _STATEFUL_HEADER.size and matrix[: _HEADER.size] == _STATEFUL_PREFIX:
-        _, average_weight, decay_fraction, matrix_bytes = _STATEFUL_HEADER.unpack_from(update)
-        state_offset = _STATEFUL_HEADER.size + matrix_bytes
+    elif _has_stateful_header(update):
+        _, average_weight, decay_fraction, _ = _STATEFUL_HEADER.unpack_from(update)
+        state_offset = get_state_offset(update)
         matrix, state = matrix[_STATEFUL_HEADER.size : state_offset], matrix[state_offset:]
     if not (0 <= average_weight <= 1 and 0 <= decay_fraction <= 1):
         raise InvalidInputError(f"{average_weight=} and {decay_fraction=} must be from 0 to 1")

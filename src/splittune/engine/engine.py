@@ -19,7 +19,7 @@ from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepS
 from splittune.engine.kernels.layers.losses import IS_CORRECT, MINUS_LOSS, PLUS_LOSS, PROJECTION
 from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.packed_weights import PackedWeights
-from splittune.engine.optimizer import compute_update
+from splittune.engine.optimizer import compute_update, sum_gradients
 from splittune.engine.outliers import compute_outlier_loss
 from splittune.engine.parameterization import FrozenMatrices, add_initial_factors
 from splittune.engine.schedule import compute_average_weight, compute_decay_fraction
@@ -122,6 +122,10 @@ class Engine:
             step_indexes = self._bisect_steps(payloads, range(len(payloads)), control)
             raise NonFiniteStepsError(step_indexes) from error
 
+    def sum_gradients(self, tile_index: int, gradients: Sequence[Buffer]) -> Buffer:
+        """See `Trainer.sum_gradients`. Runs on the calling thread."""
+        return sum_gradients(self.tiles[tile_index].shape, gradients, self.settings.gradient_encoding)
+
     def reduce_tile(
         self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress
     ) -> Buffer:
@@ -178,7 +182,7 @@ class Engine:
         tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)
-        self.compute_update(0, [], b"", progress)
+        self.compute_update(0, [self.sum_gradients(0, [])], b"", progress)
 
     def _score_steps(
         self,

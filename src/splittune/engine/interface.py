@@ -139,8 +139,12 @@ class Trainer(Protocol):
         """Define a tile of version as that of version - 1 plus update, without blocking.
 
         An empty update changes nothing. Each tile is staged once per version, in any order. The buffer must
-        not change afterward.
+        not change afterward, except that its optimizer state may be filled in until the tile is reduced or
+        committed.
         """
+
+    def get_state_offset(self, update: Buffer) -> int:
+        """Return where update's optimizer state starts. That extends to its end, and may be empty."""
 
     async def compute_steps(
         self,
@@ -160,6 +164,9 @@ class Trainer(Protocol):
         The scores and gradients have the bits of a call that had the same steps from its start, including
         those of the report's feed and without the dropped ones.
         """
+
+    async def sum_gradients(self, tile_index: int, gradients: Sequence[Buffer]) -> Buffer:
+        """Return the rounded sum of gradients, which `reduce_tile` accepts in their place."""
 
     async def reduce_tile(
         self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress

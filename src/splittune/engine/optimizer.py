@@ -24,7 +24,7 @@ from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.codegen.matrices import ThreadArena, build_table
 from splittune.engine.kernels.updates import tile_update
 from splittune.engine.schedule import compute_learning_rate_factor, compute_round_fraction
-from splittune.job.training_settings import MatrixOptimizer, TrainingSettings
+from splittune.job.training_settings import MatrixOptimizer, TensorEncoding, TrainingSettings
 
 _SECOND_MOMENT_DECAY = 0.95
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
@@ -44,6 +44,19 @@ class TileKind(StrEnum):
     MATRIX = "matrix"  # Part of a block's weight matrix, [output features, input features].
     HEAD = "head"  # Rows of the output head, [tokens, input features].
     VECTOR = "vector"  # Concatenated biases and norm weights.
+
+
+def sum_gradients(shape: MatrixShape, gradients: Sequence[Buffer], encoding: TensorEncoding) -> Buffer:
+    """Return the encoded sum. If it is compressed, it has about a fifth of a gradient's squared error."""
+    element_type = select_element_type(encoding, shape, ElementType.LOW_RANK_LEVELS_16)
+    total = allocate_matrices(shape, 1, element_type)
+    views = view_matrices(total, shape, 1)
+    tile_update.sum_gradients(
+        build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
+        build_table(views),
+        _WORKSPACE.reserve_bytes(tile_update.get_workspace_size(views[0], None)),
+    )
+    return total
 
 
 def compute_update(

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 from splittune.common.buffers import Buffer
 from splittune.engine.arithmetic import detect_arithmetic
+from splittune.engine.codecs import get_state_offset
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.held_version import HeldVersion
@@ -75,6 +76,9 @@ class EngineTrainer:
     def stage_update(self, version: int, tile_index: int, update: Buffer) -> None:
         self.engine.store.stage_update(version, tile_index, update)
 
+    def get_state_offset(self, update: Buffer) -> int:
+        return get_state_offset(update)
+
     async def commit_version(self, version: int) -> None:
         await self._run_call(partial(self.engine.store.commit_version, version), is_write=True)
 
@@ -119,6 +123,10 @@ class EngineTrainer:
             report.thread_seconds = dict(
                 zip(_ACTIVITY_NAMES, (control.nanoseconds / 1e9).tolist(), strict=True)
             )
+
+    async def sum_gradients(self, tile_index: int, gradients: Sequence[Buffer]) -> Buffer:
+        task = self.engine.workers.submit(self.engine.sum_gradients, tile_index, list(gradients))
+        return await asyncio.wrap_future(task)
 
     async def reduce_tile(
         self, version: int, tile_index: int, gradients: Sequence[Buffer], progress: RoundProgress

@@ -11,7 +11,7 @@ from typing import Protocol
 from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
 
-MIN_BULK_BODY_BYTES = 1 << 16  # From this size on, a message's body is large for `Network.send`.
+MIN_BULK_BODY_BYTES = 1 << 15  # From this size on, a message's body is large for `Network.send`.
 
 
 def is_damage_error(error: OSError) -> bool:

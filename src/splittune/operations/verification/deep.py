@@ -157,6 +157,7 @@ class RoundChecker:
                     _get_step_arithmetic(self.pool, batch[0]),
                     [generated.get_payload(step) or self._load_payload(step) for step in batch],
                     int(batch["version_lag"].sum()),
+                    int(batch[0]["member_rank"]),
                 )
                 for batch in _split_steps(member_steps, member_steps["member_rank"])
             ]
@@ -226,9 +227,9 @@ class RoundChecker:
         for step, candidate in zip(suspect.steps, payloads, strict=True):
             for copy_count in (0, 2):
                 batches = [
-                    Batch(arithmetic, altered_payloads)
-                    for arithmetic, batch, _ in suspect.batches
-                    if (altered_payloads := _repeat_payload(batch, candidate, copy_count))
+                    batch._replace(payloads=altered_payloads)
+                    for batch in suspect.batches
+                    if (altered_payloads := _repeat_payload(batch.payloads, candidate, copy_count))
                 ]
                 repeat_round(batches)
                 scores = reference.score_batches(following.batches)

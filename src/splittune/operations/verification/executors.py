@@ -5,6 +5,7 @@ import pickle
 import signal
 import subprocess
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import closing, suppress
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
@@ -18,6 +19,7 @@ from splittune.engine.scheduler import RoundControl
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import StepPayload
+from splittune.replication.exchange.plan import count_groups
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -53,12 +55,23 @@ def repeat_update(
 
 
 def reduce_tiles(
-    engine: Engine, gradients: Mapping[int, list[bytes]], progress: RoundProgress
+    engine: Engine, gradients: Mapping[int, Mapping[int, bytes]], progress: RoundProgress
 ) -> dict[int, bytes]:
-    """Return the update of each tile in gradients, from the committed version."""
+    """Return the update of each tile in gradients, from the committed version. Its terms are by rank."""
 
     def reduce_tile(index: int) -> bytes:
-        return bytes(engine.reduce_tile(engine.store.version, index, gradients[index], progress))
+        group_count, groups = (
+            count_groups(gradients[index], len(engine.tiles)),
+            defaultdict[int, list[Buffer]](list),
+        )
+        for rank in sorted(gradients[index], key=lambda rank: (rank % group_count, rank)):
+            groups[rank % group_count].append(gradients[index][rank])
+        terms = (
+            [engine.sum_gradients(index, group) for group in groups.values()]
+            if group_count > 1
+            else groups[0]
+        )
+        return bytes(engine.reduce_tile(engine.store.version, index, terms, progress))
 
     return dict(zip(gradients, engine.workers.run_tasks(reduce_tile, gradients), strict=True))
 

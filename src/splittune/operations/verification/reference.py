@@ -34,13 +34,14 @@ class Batch(NamedTuple):
     arithmetic: Arithmetic
     payloads: list[StepPayload]
     stale_step_count: int = 0  # Of the leading steps.
+    rank: int = 0
 
 
 @dataclass(frozen=True)
 class Scores:
     scalars: npt.NDArray[np.float32]
     losses: npt.NDArray[np.float32]
-    gradients: list[dict[int, bytes]]  # For each batch, by tile index.
+    gradients: dict[int, dict[int, bytes]]  # By each batch's rank, then by tile index.
     arithmetics: set[Arithmetic]  # Of the batches.
 
 
@@ -71,7 +72,7 @@ class Reference:
         follows_update is False if the previous round had no steps, and so changed no weight.
         """
         results = []
-        for arithmetic, payloads, stale_step_count in batches:
+        for arithmetic, payloads, stale_step_count, _ in batches:
             executor = self._get_executor(arithmetic)
             if stale_step_count and follows_update:
                 executor.call_function(repeat_update, self._previous_tiles, self._last_updates, payloads[0])
@@ -82,17 +83,16 @@ class Reference:
             other_scores += scores[batch.stale_step_count :]
         pairs = [(score.scalar, score.loss) for score in stale_scores + other_scores]
         scalars, losses = np.array(pairs, np.float32).reshape(-1, 2).T
-        return Scores(
-            scalars, losses, [gradients for _, gradients in results], {batch.arithmetic for batch in batches}
-        )
+        gradients = {batch.rank: gradients for batch, (_, gradients) in zip(batches, results, strict=True)}
+        return Scores(scalars, losses, gradients, {batch.arithmetic for batch in batches})
 
     def apply_gradients(self, scores: Scores, progress: RoundProgress, by_rank: Sequence[Arithmetic]) -> None:
         """Run each tile's optimizer step with the arithmetic of its owner, and apply the updates."""
-        gradients: dict[Arithmetic, dict[int, list[bytes]]] = defaultdict(dict)
+        gradients: dict[Arithmetic, dict[int, dict[int, bytes]]] = defaultdict(dict)
         sizes = [tile.size for tile in self._engine.tiles]
         arithmetics = select_tile_arithmetics(sizes, by_rank, scores.arithmetics)
         for index, arithmetic in enumerate(arithmetics):
-            gradients[arithmetic][index] = [gradient[index] for gradient in scores.gradients]
+            gradients[arithmetic][index] = {rank: tiles[index] for rank, tiles in scores.gradients.items()}
         updates: dict[int, bytes] = {}
         for arithmetic, items in gradients.items():
             updates |= self._get_executor(arithmetic).call_function(reduce_tiles, items, progress)

@@ -40,7 +40,7 @@ _REQUEST_WORKER_COUNT = 4
 _decoder = msgspec.msgpack.Decoder(Envelope)
 _logger = logging.getLogger(__name__)
 
-_REPLY_PRIORITY = 1 << 30  # Catching up must not delay a round's tiles.
+_REPLY_PRIORITY = 1 << 62  # Catching up must not delay a round's tiles.
 _PROBE_PRIORITY = -_REPLY_PRIORITY  # A busy link must not count as failed.
 _PROBE_BODY = bytes(MIN_BULK_BODY_BYTES)
 

@@ -8,6 +8,11 @@ from splittune.replication.exchange.timeline import RoundTimeline, RoundTracer
 from splittune.replication.formats.peer_messages import RoundMessage, Topic
 from splittune.replication.formats.pool_record import PoolRecord
 
+# An update needs all its gradients, so a gradient precedes the updates of this many more urgent tiles.
+# A large back's first blocks still go ahead, so that its next round overlaps the exchange (journal/1640).
+_GRADIENT_LEAD_TILE_COUNT = 128
+_ROUND_PRIORITY_COUNT = 1 << 24
+
 
 class RoundChannel:
     def __init__(
@@ -24,6 +29,7 @@ class RoundChannel:
         self.rank = rank
         self.coordinator_rank = coordinator_rank
         self.ranks = range(len(record.members))
+        self.zones = tuple(member.zone for member in record.members)  # By rank.
         self.mailbox = peers.get_mailbox(record.epoch, version)
         self.timeline = RoundTimeline(tracer)
         self.timeline.arrival_times = self.mailbox.arrival_times
@@ -47,14 +53,17 @@ class RoundChannel:
         body: Buffer = b"",
     ) -> None:
         message = RoundMessage(self._record.epoch, self.version, topic, self.rank, tile_index, value)
+        self.forward_message(ranks, message, body)
+
+    def forward_message(self, ranks: Iterable[int], message: RoundMessage, body: Buffer) -> None:
+        """The receivers see its original sender, so a relay does not count as late for a late owner."""
         ranks = list(ranks)
         if self.timeline.tracer:
-            name, size_bytes = topic.name.lower(), len(value) + memoryview(body).nbytes
+            name, size_bytes = message.topic.name.lower(), len(message.value) + memoryview(body).nbytes
             self.timeline.sent_bytes[name] += size_bytes * (len(ranks) - (self.rank in ranks))
             self.timeline.record_event(f"sent_{name}")
         addresses = (self._record.members[rank].peer_address for rank in ranks)
-        # The next forward pass reads the last tiles first, and an update is closer to it than a gradient.
-        self._peers.send_message(addresses, message, body, -2 * tile_index - (topic is Topic.UPDATE))
+        self._peers.send_message(addresses, message, body, _get_priority(message))
 
     async def receive_message(self, topic: Topic) -> tuple[RoundMessage, Buffer]:
         """Remove and return the earliest message of topic, with its body."""
@@ -72,3 +81,11 @@ class RoundChannel:
     async def wait_for_topic(self, topic: Topic) -> None:
         """Return once any message of topic has arrived."""
         await self.mailbox.first_arrivals[topic].wait()
+
+
+def _get_priority(message: RoundMessage) -> int:
+    """Earlier rounds go first, and then the last tiles, which the next forward pass reads first."""
+    priority = message.version * _ROUND_PRIORITY_COUNT
+    if message.topic is Topic.OPTIMIZER_STATE:
+        return priority + 1
+    return priority - message.tile_index - _GRADIENT_LEAD_TILE_COUNT * (message.topic is not Topic.UPDATE)

@@ -72,11 +72,13 @@ class Topic(IntEnum):
     TRUNCATE = 4  # Likewise, and drop the steps that have hardly started.
     STEP_COUNT = 5  # To the coordinator; value: how many of its admitted steps the sender computes.
     PLAN = 6  # From the coordinator to all; value: RoundPlan.
-    GRADIENT = 7  # To the tile's owner; body: the gradient.
-    UPDATE = 8  # From the owner to all; body: the update.
-    SCORES = 9  # To all, once the previous round is applied; value: MemberScores.
-    DURABLE = 10  # To the coordinator; value: the manifest hash.
-    COMMITTED = 11  # From the coordinator to all; value: the manifest hash.
+    GRADIENT = 7  # To the tile's owner or relay; body: the gradient.
+    GRADIENT_SUM = 8  # From a relay to the owner; value: the group; body: the sum of its gradients.
+    UPDATE = 9  # From the owner to all; value: UpdateHeader; body: the update, perhaps without its state.
+    OPTIMIZER_STATE = 10  # To each member that got an update without it; body: the rest of that update.
+    SCORES = 11  # To all, once the previous round is applied; value: MemberScores.
+    DURABLE = 12  # To the coordinator; value: the manifest hash.
+    COMMITTED = 13  # From the coordinator to all; value: the manifest hash.
 
 
 class RoundMessage(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -113,9 +115,17 @@ class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     late_ranks: list[int]
     arithmetics: tuple[Arithmetic, ...]  # By rank. Only an epoch's first plan has them.
     hold_round_count: int = 64  # The coordinator's; see `DemotionPolicy`.
+    relays: tuple[tuple[int, ...], ...] = ()  # By tile and group. Empty without groups; see `exchange.plan`.
 
     def list_computing_ranks(self) -> list[int]:
         return [rank for rank, step_count in self.step_counts.items() if step_count]
+
+
+class UpdateHeader(msgspec.Struct, frozen=True, array_like=True):
+    """Describes a whole update, with its optimizer state."""
+
+    size_bytes: int
+    checksum: bytes
 
 
 class StepGroup(msgspec.Struct, frozen=True, array_like=True):

@@ -5,9 +5,10 @@
         add further batches         until the coordinator closes the round
           report the step count     at the latest when the coordinator asks for a truncation
     receive the plan                a member that is not in it returns its steps
-      send gradients to the owners
-      reduce own tiles              the gradients of the plan's members; the parent is staged
+      send gradients to the owners  those that are ready earlier go to the parent's owners
+      reduce own tiles              the gradients of the plan's members; the parent's optimizer states
       stage every tile's update
+        exchange optimizer states
       exchange scores and digests   the parent is committed and applied
 
 Only the last step waits for the parent's commit. All the others change nothing but memory, which an abort
@@ -24,9 +25,11 @@ from splittune.common.buffers import Buffer
 from splittune.common.concurrency import run_all, run_until_first
 from splittune.protocol.arithmetic import collapse_arithmetics
 from splittune.protocol.control import Command
+from splittune.replication.exchange.broadcast import UpdateBroadcast
 from splittune.replication.exchange.channel import RoundChannel
+from splittune.replication.exchange.plan import ExchangePlan, build_exchange_plan
+from splittune.replication.exchange.reduction import GradientReduction
 from splittune.replication.exchange.scores import exchange_scores, list_scoring_ranks
-from splittune.replication.exchange.tiles import TileExchange
 from splittune.replication.formats.peer_messages import MemberScores, RoundPlan, Topic
 from splittune.replication.formats.pool_record import LEDGER_PART
 from splittune.replication.rounds.commit import RoundAbortedError, RoundResult, StateDigestError
@@ -68,22 +71,27 @@ class RoundAttempt:
         self._state = state
         self._parent = parent
         self._coordinator: RoundCoordinator | None = None
+        self._reduction = GradientReduction(channel, state.trainer, state.activity)
+        self._broadcast = UpdateBroadcast(channel, state.trainer, self.updates)
 
     @property
     def computation(self) -> Computation | None:
         return self.proposer.computation
 
     async def exchange_tiles(self) -> None:
-        """Return once the round is staged. Raises RoundAbortedError."""
+        """Return once all updates are complete. Raises RoundAbortedError."""
         channel = self.channel
         if channel.rank == channel.coordinator_rank:
             self._coordinator = RoundCoordinator(self._state, channel, self._parent)
             await run_all([self._coordinator.run(), self._receive_plan()])
         else:
             await self._receive_plan()
-        exchange = TileExchange(channel, self.plan, self._state.trainer, self._state.activity, self.updates)
-        reduction = exchange.reduce_tiles(self._parent.is_staged)
-        await run_all([self._send_gradients(exchange), reduction, self._stage_tiles(exchange)])
+        plan = build_exchange_plan(self.plan, self._state.trainer.tile_sizes, channel.zones)
+        self.events.exchange_plan = plan
+        reduction = self._reduction.reduce_tiles(plan, self.plan.progress, self._parent.has_states)
+        await run_all(
+            [self._send_gradients(plan), reduction, self._stage_tiles(plan), self._exchange_states(plan)]
+        )
 
     async def collect_result(self, branch_tag: int) -> RoundResult:
         """Call it once the parent is applied, beside `exchange_tiles`. Raises RoundAbortedError."""
@@ -109,19 +117,18 @@ class RoundAttempt:
         self.timeline.record_event("result")
         late_ranks = find_late_ranks(channel.mailbox.arrival_times, state.settings.target_round_seconds)
         state.late_ranks = sorted(late_ranks)
-        return RoundResult(digest, state.ledger.step_count + sum(plan.step_counts.values()), self.updates)
+        step_count = state.ledger.step_count + sum(plan.step_counts.values())
+        return RoundResult(
+            digest, step_count, self.updates, self._broadcast.owner_checksums, self.events.has_states
+        )
 
     def list_awaited_ranks(self) -> set[int]:
         """Return the other members whose messages this attempt needs next."""
         channel, arrival_times = self.channel, self.channel.mailbox.arrival_times
         ranks = set[int]()
-        if self.has_plan.is_set():
-            ranks = {owner for index, owner in enumerate(self.plan.owners) if index not in self.updates}
-            if channel.rank in ranks:
-                ranks = set(self.plan.list_computing_ranks()).difference(
-                    arrival_times.get(Topic.GRADIENT, ())
-                )
-            elif not ranks:
+        if plan := self.events.exchange_plan:
+            ranks = self._reduction.list_awaited_ranks() or self._broadcast.list_awaited_ranks(plan)
+            if not ranks:
                 ranks = set(list_scoring_ranks(channel, self.plan)).difference(
                     arrival_times.get(Topic.SCORES, ())
                 )
@@ -161,7 +168,7 @@ class RoundAttempt:
 
     async def _receive_plan(self) -> None:
         state, channel = self._state, self.channel
-        await run_until_first(self.proposer.run(), channel.wait_for_topic(Topic.PLAN))
+        await run_until_first(self._work_before_plan(), channel.wait_for_topic(Topic.PLAN))
         message, _ = await channel.receive_message(Topic.PLAN)
         plan = self.plan = msgspec.msgpack.decode(message.value, type=RoundPlan)
         self.timeline.record_event("plan")
@@ -172,18 +179,27 @@ class RoundAttempt:
             await self.proposer.discard_steps()
         self.has_plan.set()
 
-    async def _send_gradients(self, exchange: TileExchange) -> None:
+    async def _work_before_plan(self) -> None:
+        await self.proposer.run()
+        if self.computation and (plan := self._parent.exchange_plan):
+            await self._reduction.send_early_gradients(self.computation.iterate_gradients(), plan)
+
+    async def _send_gradients(self, plan: ExchangePlan) -> None:
         if computation := self.computation:
-            work = run_all(
-                [exchange.send_gradients(computation.iterate_gradients()), computation.get_scores()]
-            )
+            sending = self._reduction.send_gradients(computation.iterate_gradients(), plan)
+            work = run_all([sending, computation.get_scores()])
             await self._state.activity.track_operation(work, computation.relative_cost)
         self.timeline.record_event("gradients_sent")
 
-    async def _stage_tiles(self, exchange: TileExchange) -> None:
-        await exchange.stage_tiles(self.events.has_update)
+    async def _stage_tiles(self, plan: ExchangePlan) -> None:
+        await self._broadcast.stage_updates(plan, self.events.has_update)
         await self._parent.is_staged.wait()
         self.events.is_staged.set()
+
+    async def _exchange_states(self, plan: ExchangePlan) -> None:
+        await run_all([self._broadcast.send_states(plan), self._broadcast.receive_states()])
+        await self._parent.has_states.wait()
+        self.events.has_states.set()
 
     async def _build_scores(self, digest: bytes) -> MemberScores:
         groups, channel = [], self.channel

@@ -8,7 +8,7 @@ an epoch or of new holders waits for one, on each disk that lacks some of its pa
 """
 
 import asyncio
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -42,7 +42,27 @@ class StateDigestError(RoundAbortedError):
 class RoundResult:
     parent_state_digest: bytes
     step_count: int  # Including this round's steps.
-    updates: Mapping[int, Buffer]  # By part.
+    updates: Mapping[int, Buffer]  # By part. It may lack tiles until is_complete is set.
+    owner_checksums: Sequence[bytes]  # Of the tiles' updates, as their owners have computed them.
+    is_complete: asyncio.Event
+
+    async def wait_for_parts(self, parts: Sequence[int]) -> None:
+        if not all(part in self.updates for part in parts):
+            await self.is_complete.wait()
+
+    async def compute_checksums(self) -> list[bytes]:
+        """Return the checksum of each part in order. That of a missing tile is its owner's."""
+        parts = list(self.updates)
+        checksums = dict(enumerate(self.owner_checksums))
+        checksums |= zip(parts, await compute_checksums([self.updates[part] for part in parts]), strict=True)
+        return [checksums[part] for part in sorted(checksums)]
+
+    async def check_tiles(self, indexes: Sequence[int]) -> None:
+        """Wait until the result is complete. Raises RoundAbortedError if one of those tiles is damaged."""
+        await self.is_complete.wait()
+        checksums = await compute_checksums([self.updates[index] for index in indexes])
+        if checksums != [self.owner_checksums[index] for index in indexes]:
+            raise RoundAbortedError("an update does not match its owner's checksum")
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True):
@@ -65,7 +85,7 @@ class RoundCommit:
     """Create it once the round that parent_record commits is applied."""
 
     def __init__(self, context: MemberContext, channel: RoundChannel, parent_record: PoolRecord) -> None:
-        self.manifest_hash: bytes | None = None  # Set as soon as the result is known.
+        self.manifest_hash: bytes | None = None  # Set as soon as the result is complete.
         self._context = context
         self._channel = channel
         self._record = parent_record
@@ -85,21 +105,29 @@ class RoundCommit:
         context, channel = self._context, self._channel
         snapshot_version, is_snapshot_awaited = self._start_snapshot()
         round_result = await result
+        await round_result.wait_for_parts(self._parts)
+        late_indexes = [i for i in range(len(round_result.owner_checksums)) if i not in round_result.updates]
         context.log_writer.check_disk(self._entry.epoch)
         manifest = await self._build_manifest(round_result)
         record = self._record.commit_round(manifest)
-        self.manifest_hash = record.manifest_hash
         updates = {part: round_result.updates[part] for part in self._parts}
         context.log_writer.submit_round(self._entry, manifest, updates, follows_snapshot=is_snapshot_awaited)
         channel.timeline.record_event("log_submitted")
         channel.timeline.values["logged_bytes"] = sum(memoryview(blob).nbytes for blob in updates.values())
 
         outcome: asyncio.Future[Vote] = asyncio.get_running_loop().create_future()
-        if channel.rank == channel.coordinator_rank:
-            sources = [self._commit_record(record, outcome)]
-        else:
-            sources = [self._receive_outcome(outcome), self._watch_store(outcome)]
-        await run_until_first(self._send_vote(Vote(record.manifest_hash, snapshot_version)), *sources)
+
+        async def wait_for_outcome() -> None:
+            # Otherwise a round could commit that no member can apply without the disks of failed holders.
+            await round_result.check_tiles(late_indexes)
+            self.manifest_hash = record.manifest_hash
+            if channel.rank == channel.coordinator_rank:
+                await self._commit_record(record, outcome)
+            else:
+                await run_until_first(self._receive_outcome(outcome), self._watch_store(outcome))
+
+        vote = Vote(record.manifest_hash, snapshot_version)
+        await run_until_first(self._send_vote(vote), wait_for_outcome())
         if outcome.result().manifest_hash != record.manifest_hash:
             raise StateDigestError(f"the pool committed another manifest for version={channel.version}")
         record = outcome.result().apply_to(record)
@@ -142,7 +170,7 @@ class RoundCommit:
 
     async def _build_manifest(self, result: RoundResult) -> Manifest:
         record, version, storage = self._record, self._entry.version, self._storage
-        checksums = await compute_checksums([result.updates[part] for part in sorted(result.updates)])
+        checksums = await result.compute_checksums()
         epochs = record.list_logged_epochs() if storage.continues_log else ()
         members = dict(zip(record.member_holders, record.members, strict=True))
         control = self._context.replica.ledger.control

@@ -15,10 +15,11 @@ from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.exchange.owners import assign_owners
+from splittune.replication.exchange.plan import assign_relays, count_groups
 from splittune.replication.formats.peer_messages import Proposal, RoundPlan, Topic
 from splittune.replication.rounds.epoch import EpochState, RoundEvents
 from splittune.replication.rounds.plan import StepSelection, estimate_length_ratio
-from splittune.replication.rounds.stragglers import Demotion, select_majority
+from splittune.replication.rounds.stragglers import Demotion, select_group_majorities
 
 # From the proposals to the truncation, as a multiple of target_round_seconds. The weight gradients follow.
 _COMPUTE_ROUNDS = 0.7
@@ -186,23 +187,22 @@ class RoundCoordinator:
         state, step_counts = self._state, dict(sorted(self._step_counts.items()))
         proposals = [self._proposals[rank] for rank in step_counts]
         arithmetics = state.arithmetics or tuple(proposal.arithmetic for proposal in proposals)
-        earlier_rounds = self._list_open_rounds()
+        earlier_rounds, tile_sizes = self._list_open_rounds(), tuple(state.trainer.tile_sizes)
         state.selections = [*earlier_rounds, self._selection]
-        late_ranks = select_majority([p.late_ranks for p in proposals if p.late_ranks is not None])
+        group_count = count_groups([r for r, count in step_counts.items() if count], len(tile_sizes))
+        reports = {rank: self._proposals[rank].late_ranks for rank in step_counts}
+        late_ranks = select_group_majorities(reports, group_count)
         demoted_ranks = state.policy.get_ranks_with(Demotion.NO_TILES)
         # A round without steps reduces no tile, so any arithmetic serves.
         computing_ranks = [
             rank for rank, count in step_counts.items() if count
         ] or step_counts.keys() - demoted_ranks
+        members = arithmetics, frozenset(step_counts), demoted_ranks
+        owners = assign_owners(tile_sizes, *members, frozenset(arithmetics[rank] for rank in computing_ranks))
         return RoundPlan(
             step_counts=step_counts,
-            owners=assign_owners(
-                tuple(state.trainer.tile_sizes),
-                arithmetics,
-                frozenset(step_counts),
-                demoted_ranks,
-                frozenset(arithmetics[rank] for rank in computing_ranks),
-            ),
+            owners=owners,
+            relays=assign_relays(owners, *members, group_count),
             progress=self._selection.close(step_counts, earlier_rounds),
             commands=[command for proposal in proposals for command in proposal.commands],
             is_size_limited=self._selection.is_size_limited,

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from splittune.engine.interface import Trainer
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.cluster.activity import ActivityMonitor
+from splittune.replication.exchange.plan import ExchangePlan
 from splittune.replication.interface import MemberSettings, StepSource
 from splittune.replication.rounds.plan import StepSelection
 from splittune.replication.rounds.stragglers import DemotionPolicy
@@ -35,9 +36,11 @@ class RoundEvents:
 
     def __init__(self, *, is_complete: bool = False) -> None:
         self.has_update = asyncio.Event()
-        self.is_staged = asyncio.Event()  # All its updates have arrived.
+        self.is_staged = asyncio.Event()  # All its updates have arrived, some without their optimizer state.
+        self.has_states = asyncio.Event()
         self.is_applied = asyncio.Event()
         self.has_commands = False  # Valid once the round has its plan.
+        self.exchange_plan: ExchangePlan | None = None  # Likewise. The next one is usually the same.
         if is_complete:
-            for event in (self.has_update, self.is_staged, self.is_applied):
+            for event in (self.has_update, self.is_staged, self.has_states, self.is_applied):
                 event.set()

@@ -58,6 +58,18 @@ def select_majority(reports: Sequence[Collection[int]]) -> set[int]:
     return {rank for rank, count in counts.items() if 2 * count > len(reports)}
 
 
+def select_group_majorities(reports: Mapping[int, Collection[int] | None], group_count: int) -> set[int]:
+    """reports is by rank. Only a member's own group receives its gradients; see `exchange.plan`."""
+    return {
+        rank
+        for group in range(group_count)
+        for rank in select_majority(
+            [report for key, report in reports.items() if report is not None and key % group_count == group]
+        )
+        if rank % group_count == group
+    }
+
+
 @dataclass
 class _MemberTiming:
     member_id: str

@@ -136,6 +136,16 @@ def _orthogonalize_direction(
 
 
 @compile_entry_point
+def sum_gradients(gradients: npt.NDArray[np.int64], totals: npt.NDArray[np.int64], workspace: int) -> None:
+    """Encode the sum as the one matrix of totals. The arguments are like those of `compute_tile_update`."""
+    encoded = read_matrix(totals, 0, 0)
+    address = workspace + low_rank.get_factors_size(encoded.row_count, encoded.column_count)
+    total = _get_temporary(address, _DIRECTION, encoded)
+    sum_encoded(gradients, 0, len(gradients), total, workspace)
+    encode_rows(total, encoded, workspace)
+
+
+@compile_entry_point
 def compute_tile_update(
     gradients: npt.NDArray[np.int64],
     old_moments: npt.NDArray[np.int64],
