@@ -175,6 +175,7 @@ class RoundAttempt:
         state.arithmetics = state.arithmetics or plan.arithmetics
         state.policy.add_round(plan.late_ranks, plan.hold_round_count)
         self.events.has_commands = bool(plan.commands)
+        self.events.omitted_ranks = frozenset(channel.ranks).difference(plan.step_counts)
         if channel.rank not in plan.step_counts:
             await self.proposer.discard_steps()
         self.has_plan.set()

@@ -191,7 +191,8 @@ class RoundCoordinator:
         state.selections = [*earlier_rounds, self._selection]
         group_count = count_groups([r for r, count in step_counts.items() if count], len(tile_sizes))
         reports = {rank: self._proposals[rank].late_ranks for rank in step_counts}
-        late_ranks = select_group_majorities(reports, group_count)
+        # The delay that they report has also kept a member out of the parent's plan, which has counted it.
+        late_ranks = select_group_majorities(reports, group_count) - self._parent.omitted_ranks
         demoted_ranks = state.policy.get_ranks_with(Demotion.NO_TILES)
         # A round without steps reduces no tile, so any arithmetic serves.
         computing_ranks = [

@@ -40,6 +40,7 @@ class RoundEvents:
         self.has_states = asyncio.Event()
         self.is_applied = asyncio.Event()
         self.has_commands = False  # Valid once the round has its plan.
+        self.omitted_ranks = frozenset[int]()  # Likewise. Those that the plan leaves out.
         self.exchange_plan: ExchangePlan | None = None  # Likewise. The next one is usually the same.
         if is_complete:
             for event in (self.has_update, self.is_staged, self.has_states, self.is_applied):
