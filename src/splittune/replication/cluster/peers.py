@@ -162,6 +162,9 @@ class Peers:
                 heartbeat = self.get_heartbeats().get(peer.member_id)
                 if heartbeat is None or heartbeat.info != peer:
                     break
+                is_overdue = get_time() >= pending.send_time + self._settings.peer_timeout_seconds
+                if is_overdue and self._info.member_id not in heartbeat.reachable_member_ids:
+                    break  # The link has failed in one direction.
                 await asyncio.wait([reply], timeout=self._settings.peer_timeout_seconds / 4)
             answer: tuple[Buffer, CommitId] | None = reply.result() if reply.done() else None
             has_data = not isinstance(query, FetchHistoryInventory | FetchManifest)
