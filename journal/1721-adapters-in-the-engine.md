@@ -53,7 +53,8 @@ At 9.6 ms for a reference step (1433), 24 servers compute 285 steps/s. Gradients
 computation a round, which gives the default `target_round_seconds` of 2.5, and the limit of 1 GiB of activations.
 
 `large_pool_gaps` ran three servers on four cores that other work shared. Rounds there took 2 to 8 s without any event. The longest gaps in acks were 17.0 s over the 32 rounds around a snapshot,
-5.1 s with a backup, 10.8 s with a join and 6.7 s with a crash, against 6.7 s in the 10 s before them. **That does not show whether the target of 6 s is met.** The log peaked at 3.0 GB.
+5.1 s with a backup, 10.8 s with a join and 6.7 s with a crash, against 6.7 s in the 10 s before them. **That does not show whether the target of 6 s is met.** The log peaked at 3.0 GB, and memory at 6.52 GiB.
+One server with 8 threads and rounds of about 650 tokens reached 6.95 GiB after 29 rounds and a backup, and was still rising by 0.02 GiB every three rounds.
 
 Against float64 on unrounded passes, 1,500 steps of MaintNorm on Pythia-70m with trained adapters of rank 32 had a largest error of 0.019 standard deviations and an RMS of 0.0027; with float16 uploads, 0.046 and 0.0060.
 The limits are 0.25 and 0.008. Pythia-1.4b's errors were not measured. Two real devices trained it for 10 steps on one server, `verify --deep` passed, and a completion and a PEFT export succeeded.
