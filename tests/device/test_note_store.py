@@ -4,6 +4,7 @@ import itertools
 import signal
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 
@@ -73,6 +74,39 @@ def test_note_that_is_added_after_its_removal_is_new_unless_it_has_the_same_id(
         device.train(1000)
 
     assert count_trained_notes(pool) == {"a": generation_count * PASS_COUNT, "listed": PASS_COUNT}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_text_that_was_removed_before_a_replacement_is_a_new_note(pool, open_device, is_restarted):
+    texts = ["bin empty", "bin empty", *map(str, range(200))]
+    later_texts = [f"label {index} torn" for index in range(20)]
+    with open_device(notes=()) as device:
+        note_ids = device.add_notes(texts)
+        device.train(1000)
+        device.remove_notes(note_ids)
+        device.add_notes(later_texts)
+        device.train(0 if is_restarted else 1000)
+    with open_device(notes=()) as device:
+        device.train(1000)
+    with open_device("replacement", ()) as device:
+        device.add_notes(texts + later_texts)
+        device.train(1000)
+
+    assert count_trained_notes(pool) == {
+        text: PASS_COUNT * count for text, count in Counter(2 * texts + later_texts).items()
+    }
+
+
+@pytest.mark.parametrize(("note_ids", "note_count"), [([None] * 3, 1), ([["1"], ["2"], ["3"]], 3)])
+def test_stored_text_is_a_new_note_at_a_later_start_only_with_a_new_id(
+    pool, open_device, note_ids, note_count
+):
+    for directory_name, ids in zip(("state", "state", "replacement"), note_ids, strict=True):
+        with open_device(directory_name, ()) as device:
+            device.add_notes(["bin empty"], ids)
+            device.train(1000)
+
+    assert count_trained_notes(pool) == {"bin empty": note_count * PASS_COUNT}
 
 
 def test_ids_distinguish_equal_texts_and_replace_changed_ones(pool, open_device):

@@ -159,7 +159,8 @@ class Device:
         """Store texts in data_directory, train on them until they are removed, and return their ids.
 
         Adding a note again with the same id changes nothing. Without note_ids, the nth addition of a text
-        since the constructor has the same id at each start.
+        since the constructor has the same id at each start, and continues its passes on a replacement. So a
+        program that adds each note only once must pass note_ids.
         """
         self._check_open()
         texts = normalize_texts(texts)

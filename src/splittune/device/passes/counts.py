@@ -16,6 +16,7 @@ from splittune.device.passes.compact import Counts, KeyCounter, Keys
 _MIN_SEARCH_DISTANCE = 2**12
 _MAX_SEARCH_DISTANCE = 2**24
 _MIN_SEARCH_GENERATIONS = 16
+_GENERATION_KEY_BATCH_SIZE = 2048
 
 Flags = npt.NDArray[np.bool_]
 
@@ -29,11 +30,27 @@ class PassCounts:
         self.note_keys = KeyCounter()
         self._local_keys = KeyCounter()  # Those of note_keys that do not come from the pool's history.
         self.removed_keys = KeyCounter()  # The highest note key of each generation whose note was removed.
+        self._generation_keys = array("Q")  # The history may lack them. See `find_local_generation_keys`.
 
     def add_keys(self, note_keys: Keys, *, is_local: bool) -> None:
         self.note_keys.add_keys(note_keys)
         if is_local:
             self._local_keys.add_keys(note_keys)
+
+    def add_generation_keys(self, note_keys: Keys) -> None:
+        """Count results of `derive_generation_keys`."""
+        self.add_keys(note_keys, is_local=True)
+        self._generation_keys.extend(note_keys.tolist())
+
+    def find_local_generation_keys(self, limit: int) -> Keys:
+        """Return up to limit added generation keys that the history lacks and no later key supersedes."""
+        while self._generation_keys:
+            keys = np.array(self._generation_keys[-_GENERATION_KEY_BATCH_SIZE:], np.uint64)
+            keys = keys[~self.is_in_history(keys) & (self._find_highest_offsets(keys) == 0)]
+            self._generation_keys[-_GENERATION_KEY_BATCH_SIZE:] = array("Q", keys.tolist())
+            if len(keys):
+                return np.asarray(keys[::-1][:limit])
+        return np.empty(0, np.uint64)
 
     def is_in_history(self, note_keys: Keys) -> Flags:
         return self.note_keys.get_counts(note_keys) > self._local_keys.get_counts(note_keys)

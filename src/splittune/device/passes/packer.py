@@ -138,8 +138,10 @@ class NotePacker:
 
     def select_local_keys(self, step: PackedStep) -> tuple[int, ...]:
         """Return further keys to upload with step, for progress that the pool's history does not state."""
-        limit = self._settings.max_step_tokens - len(step.note_keys)
-        self._selected_keys = self.schedule.find_local_keys(min(limit, _MAX_LOCAL_KEYS_PER_STEP))
+        limit = min(self._settings.max_step_tokens - len(step.note_keys), _MAX_LOCAL_KEYS_PER_STEP)
+        self._selected_keys = self.schedule.find_local_keys(limit)
+        if not len(self._selected_keys):  # The schedule has no removed note.
+            self._selected_keys = self.counts.find_local_generation_keys(limit)
         return tuple(self._selected_keys.tolist())
 
     def record_passes(self, note_keys: Iterable[int], *, is_local: bool = False) -> bool:

@@ -137,7 +137,7 @@ class RemovalLog:
     def _apply_change(self, change: _Change) -> None:
         self._has_had_notes |= not any(map(len, change))
         self._packer.counts.removed_keys.add_keys(change.removed_keys)
-        self._packer.counts.add_keys(change.generation_keys, is_local=True)
+        self._packer.counts.add_generation_keys(change.generation_keys)
         self._added_duplicates.add_keys(change.added_duplicates)
         self._removed_duplicates.add_keys(change.removed_duplicates)
         if len(change.generation_keys):
