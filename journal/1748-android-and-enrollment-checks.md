@@ -13,9 +13,8 @@ These model-labelled checks used the tiny model on a busy machine, and ran once 
 | The same with 25 s | Java 73, 16 and 44 s; Python 75, 31 and 30 s |
 | 200,000 notes of 104 characters, with a heap of 192 MB | The peak rose from 93 MB to 205 MB with ASCII, and to 241 MB with Chinese characters. |
 
-**Left: a restore hides a token's later devices.** A credential does not name its token, and the restored ledger has no row for it. After
-`enrollment-tokens --revoke ID --reset-devices`, both devices that had enrolled after the backup kept training. A fix needs the token's id in the signed
-credential, and the generation of the reset in the stored token.
+**A restore hid a token's later devices.** A credential did not name its token, and the restored ledger had no row for it. After
+`enrollment-tokens --revoke ID --reset-devices`, both devices that had enrolled after the backup kept training. [bugs/1750](bugs/1750-a-restore-hid-a-tokens-later-devices.md) fixes that.
 
 **Left: memory.** A step of 256 tokens peaks at 1,184 MB with no notes, so a full store exceeds 1.2 GB. Texts on disk would not be enough:
 they are only 29 MB of the 67 MB that the ASCII store keeps in the heap (estimated from their length), and 16 MB are available.

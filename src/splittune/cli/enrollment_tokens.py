@@ -16,10 +16,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="with --revoke: also invalidate the credentials of its devices, which can then enroll again",
     )
+    parser.add_argument(
+        "--allow-unknown-token",
+        action="store_true",
+        help="with --revoke: accept a token that is newer than the pool's backup or access rules",
+    )
     add_operator_arguments(parser)
 
 
 def describe_token(token: EnrollmentToken) -> str:
+    if token.is_placeholder:
+        state = "revoked" if token.is_revoked else "enrolls no device in this pool"
+        return f"Token {token.token_id}: from an earlier pool, {token.device_count:,} devices, {state}"
     expiry = f"{datetime.fromtimestamp(token.expiry_seconds, UTC):%Y-%m-%d %H:%M} UTC"
     state = f"{'expired' if token.expiry_seconds <= time.time() else 'expires'} {expiry}"
     return (
@@ -33,7 +41,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InvalidInputError("--reset-devices requires --revoke")
     with open_client(arguments) as client:
         if arguments.revoke is not None:
-            client.execute_command(RevokeEnrollmentToken(arguments.revoke, arguments.reset_devices))
+            client.execute_command(
+                RevokeEnrollmentToken(
+                    arguments.revoke, arguments.reset_devices, arguments.allow_unknown_token
+                )
+            )
         tokens = [
             token for token in client.list_enrollment_tokens() if arguments.revoke in (None, token.token_id)
         ]

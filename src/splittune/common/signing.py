@@ -34,6 +34,7 @@ class Identity(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     id: str
     site: str = ""
     generation: int = 0  # See `protocol.enrollment`.
+    enrollment_token_id: str | None = None  # Of the token that enrolled the device. A renewal keeps it.
 
 
 class Ticket(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
@@ -60,7 +61,7 @@ class Signer:
 
     def sign_token(self, identity: Identity) -> str:
         # Without a generation, the token equals that of releases before 0.4.0, whose pass markers it keys.
-        claims = msgspec.structs.astuple(identity)[: None if identity.generation else -1]
+        claims = msgspec.structs.astuple(identity)[: None if identity.generation else -2]
         return base64.b64encode(_sign_claims(self._token_key, claims)).decode()
 
     def verify_token(self, token: str) -> Identity:

@@ -2,6 +2,7 @@
 
 A credential has a generation, and is valid unless the pool has recorded a higher one for its device. A new
 generation is at least the Unix time in seconds, so it also exceeds those that a restore has erased.
+A credential also names its enrollment token, so a restored or successor pool can recover the enrollment.
 """
 
 import msgspec
@@ -20,6 +21,12 @@ class EnrollmentToken(msgspec.Struct, frozen=True, kw_only=True):
     device_limit: int
     device_count: int = 0  # Of its enrollments. A reset does not lower it.
     is_revoked: bool = False
+    are_devices_reset: bool = False  # Then no credential that names this token is valid.
+
+    @property
+    def is_placeholder(self) -> bool:
+        """Whether the token is newer than the pool's backup or access rules, which lack its other values."""
+        return self.device_limit == 0
 
 
 class EnrollmentTokenList(msgspec.Struct, frozen=True):
@@ -54,6 +61,7 @@ class AddEnrollmentToken(BaseEnrollmentCommand, frozen=True, tag="add_enrollment
 class RevokeEnrollmentToken(BaseEnrollmentCommand, frozen=True, tag="revoke_enrollment_token"):
     token_id: str
     resets_devices: bool = False
+    allows_unknown_token: bool = False
     min_generation: int = 0  # The server sets it.
 
 
@@ -83,6 +91,26 @@ class GrantClaims(BaseEnrollmentCommand, frozen=True, tag="grant_claims"):
     min_generation: int
 
 
+class UnrecordedCredential(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A signed credential whose generation exceeds the one in the ledger."""
+
+    device_key: int
+    generation: int
+    token_id: str | None
+
+
+class RecordCredentials(BaseEnrollmentCommand, frozen=True, tag="record_credentials"):
+    """Only servers issue it."""
+
+    credentials: list[UnrecordedCredential]
+
+
 EnrollmentCommand = (
-    AddEnrollmentToken | RevokeEnrollmentToken | ReserveDevices | MoveDevices | ResetDevices | GrantClaims
+    AddEnrollmentToken
+    | RevokeEnrollmentToken
+    | ReserveDevices
+    | MoveDevices
+    | ResetDevices
+    | GrantClaims
+    | RecordCredentials
 )

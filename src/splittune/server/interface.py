@@ -40,7 +40,8 @@ class Caller(msgspec.Struct, frozen=True, kw_only=True, array_like=True, gc=Fals
     device_id: str
     device_key: int
     site: str
-    generation: int = 0  # Of its credential.
+    generation: int = 0  # This and the next are those of its credential.
+    enrollment_token_id: str | None = None
 
 
 def build_caller(identity: Identity) -> Caller:
@@ -50,6 +51,7 @@ def build_caller(identity: Identity) -> Caller:
         device_key=derive_device_key(identity.id),
         site=site,
         generation=identity.generation,
+        enrollment_token_id=identity.enrollment_token_id,
     )
 
 

@@ -1,8 +1,12 @@
 """A restored pool and a successor job lack later revocations, so they serve no device until confirmation."""
 
+import contextlib
+
 import pytest
 
 from splittune.cli.main import main
+from splittune.common.credentials import read_credential
+from splittune.device import Device, DeviceOptions, RejectedError
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.operations.client import OperatorClient
@@ -56,27 +60,93 @@ def assert_devices_wait_for_confirmation(pool, capsys):
         device.connection.close()
 
 
-def test_restored_pool_does_not_serve_a_device_revoked_after_the_backup(pool, tmp_path, capsys):
-    save_output(pool, "backup", tmp_path / "backup")
-    with LocalPool(pool.job, tmp_path / "restored", server_count=1, thread_count=1) as restored:
+@contextlib.contextmanager
+def start_restored_pool(pool, backup_directory):
+    with LocalPool(
+        pool.job, backup_directory.with_name("restored"), server_count=1, thread_count=1
+    ) as restored:
         server = restored.servers[0]
-        command = ["restore", f"--backup-directory={tmp_path / 'backup'}", f"--member-id={server.member_id}"]
+        command = ["restore", f"--backup-directory={backup_directory}", f"--member-id={server.member_id}"]
         command += [f"--data-directory={server.data_directory}"]
         assert main([*command, f"--metadata-file={restored.directory}/metadata.sqlite"]) == 0
         restored.start_servers()
+        yield restored
 
+
+@contextlib.contextmanager
+def start_successor_pool(pool, model_directory):
+    job_path = model_directory.with_name("job-2")
+    command = ["prepare", f"--model={model_directory}", f"--job-directory={job_path}"]
+    assert main([*command, f"--previous-job-directory={pool.job.path}"]) == 0
+    with LocalPool(
+        JobDirectory(job_path), job_path.with_name("successor"), server_count=1, thread_count=1
+    ) as successor:
+        successor.start_servers()
+        yield successor
+
+
+def test_restored_pool_does_not_serve_a_device_revoked_after_the_backup(pool, tmp_path, capsys):
+    save_output(pool, "backup", tmp_path / "backup")
+    with start_restored_pool(pool, tmp_path / "backup") as restored:
         assert_devices_wait_for_confirmation(restored, capsys)
 
 
 def test_successor_job_does_not_serve_a_device_revoked_after_the_export(pool, tmp_path, capsys):
     save_output(pool, "export", tmp_path / "model")
-    command = ["prepare", f"--model={tmp_path / 'model'}", f"--job-directory={tmp_path / 'job-2'}"]
-    assert main([*command, f"--previous-job-directory={pool.job.path}"]) == 0
-    job = JobDirectory(tmp_path / "job-2")
-    with LocalPool(job, tmp_path / "successor", server_count=1, thread_count=1) as successor:
-        successor.start_servers()
-
+    with start_successor_pool(pool, tmp_path / "model") as successor:
         assert_devices_wait_for_confirmation(successor, capsys)
+
+
+@pytest.mark.parametrize(
+    ("command", "start_pool"), [("backup", start_restored_pool), ("export", start_successor_pool)]
+)
+def test_later_enrollments_count_and_are_reset_with_their_token(pool, tmp_path, command, start_pool):
+    def issue_token(pool, name, device_limit):
+        options = [f"--job-directory={pool.job.path}", f"--url={pool.urls[0]}", "--site=north"]
+        options += [f"--device-limit={device_limit}", f"--output-file={tmp_path / name}"]
+        assert main(["issue-enrollment-token", *options]) == 0
+        return read_credential(tmp_path / name)
+
+    def train_device(pool, token, serial_number, *, renews=False):
+        """Return the number of acked steps, or the cause of the rejection."""
+        directory, options = tmp_path / serial_number, DeviceOptions(reset_on_divergence=True)
+        with Device(
+            pool.urls, token, directory, ["bin empty"], serial_number=serial_number, options=options
+        ) as device:
+            try:
+                if renews:
+                    device.renew_credential()
+                return device.train(1)
+            except RejectedError as error:
+                return error.cause
+
+    earlier = issue_token(pool, "earlier.json", 3)
+    save_output(pool, command, tmp_path / "output")
+    later = issue_token(pool, "later.json", 1)
+    tokens = {"active": earlier, "renewed": earlier, "offline": earlier, "unknown": later}
+    for name, token in tokens.items():
+        with Device(pool.urls, token, tmp_path / name, serial_number=name) as device:
+            for _ in range(1 + (name == "renewed")):
+                device.renew_credential()
+
+    with start_pool(pool, tmp_path / "output") as new_pool:
+        assert run_cli(new_pool, "confirm-access") == 0
+        assert train_device(new_pool, earlier, "active") == 1
+        assert train_device(new_pool, earlier, "renewed", renews=True) == 1
+        assert [train_device(new_pool, earlier, name) for name in ("new", "excess")] == [
+            1,
+            "enrollment_exhausted",
+        ]
+
+        revocation = ["enrollment-tokens", "--reset-devices", "--revoke"]
+        assert run_cli(new_pool, *revocation, earlier.id) == 0
+        assert run_cli(new_pool, *revocation, later.id) == 1
+        assert run_cli(new_pool, *revocation, later.id, "--allow-unknown-token") == 0
+        causes = [train_device(new_pool, token, name) for name, token in tokens.items()]
+        assert causes == ["enrollment_revoked"] * 3 + ["unauthorized"]
+
+        replacement = issue_token(new_pool, "replacement.json", len(tokens))
+        assert [train_device(new_pool, replacement, name) for name in tokens] == [1] * len(tokens)
 
 
 def test_exported_model_contains_no_device_id(pool, tmp_path):

@@ -7,9 +7,11 @@ from splittune.protocol.enrollment import (
     Claim,
     GrantClaims,
     MoveDevices,
+    RecordCredentials,
     ReserveDevices,
     ResetDevices,
     RevokeEnrollmentToken,
+    UnrecordedCredential,
 )
 from splittune.protocol.identifiers import derive_device_key
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
@@ -80,6 +82,29 @@ def test_revocation_resets_only_the_devices_of_its_token(ledger):
 
     assert ledger.enrollments.is_granted(build_claim("a", 3, "next"))
     assert ledger.enrollments.is_granted(build_claim("b", 1, "next"))
+
+
+def test_credentials_of_an_earlier_pool_are_recorded_once_and_own_their_ids(ledger):
+    credentials = [
+        UnrecordedCredential(derive_device_key(device_id), generation, token_id)
+        for device_id, generation, token_id in (("a", 5, "token"), ("a", 7, "token"), ("b", 5, "later"))
+    ]
+    commit_commands(ledger, RecordCredentials(credentials), RecordCredentials(credentials))
+
+    assert [token.device_count for token in ledger.enrollments.tokens] == [1, 1]
+    assert get_generation_and_site(ledger, "a") == (7, None)
+    assert ledger.enrollments.find_rejection_cause(build_claim("a")) == "device_id_in_use"
+    assert ledger.enrollments.find_rejection_cause(build_claim("c", 1, "later")) == "unauthorized"
+
+
+def test_credential_of_a_reset_token_does_not_reset_the_next_owner(ledger):
+    record = RecordCredentials([UnrecordedCredential(derive_device_key("a"), 5, "token")])
+    revocations = RevokeEnrollmentToken("token", resets_devices=True), RevokeEnrollmentToken("token")
+    commit_commands(ledger, *revocations, AddEnrollmentToken("next", "north", 1, 9), record)
+    commit_commands(ledger, build_claim("a", 1, "next"), record)
+
+    assert ledger.enrollments.is_granted(build_claim("a", 1, "next"))
+    assert get_generation_and_site(ledger, "a") == (7, "north")
 
 
 def test_generation_exceeds_one_that_a_restore_has_erased(ledger):

@@ -22,15 +22,18 @@ from splittune.protocol.enrollment import (
     EnrollmentToken,
     GrantClaims,
     MoveDevices,
+    RecordCredentials,
     ReserveDevices,
     ResetDevices,
     RevokeEnrollmentToken,
+    UnrecordedCredential,
 )
 from splittune.protocol.identifiers import derive_device_key
 from splittune.protocol.messages import RejectionCause
 from splittune.replication.state.encoded_pieces import append_binary
 
 _NO_SECRET_HASH = bytes(SECRET_HASH_SIZE_BYTES)
+_UNKNOWN_SECRET_HASH = b"\xff" * SECRET_HASH_SIZE_BYTES  # It matches no claim.
 _NO_INDEX = -1
 _ROW = struct.Struct(f"<QQQQii{SECRET_HASH_SIZE_BYTES}s")
 _CHUNK_ROW_COUNT = 4096
@@ -99,6 +102,14 @@ class Enrollments:
         generation, site_index = _GENERATION_AND_SITE.unpack_from(row)
         return generation, None if site_index == _NO_INDEX else self._sites[site_index]
 
+    def get_device_token_id(self, device_key: int) -> str | None:
+        index = self._get_row(device_key).token_index
+        return None if index == _NO_INDEX else self.tokens[index].token_id
+
+    def is_token_reset(self, token_id: str | None) -> bool:
+        token = None if token_id is None else self.get_token(token_id)
+        return token is not None and token.are_devices_reset
+
     def is_granted(self, claim: Claim) -> bool:
         return self._get_row(claim.device_key).secret_hash == claim.secret_hash
 
@@ -107,7 +118,7 @@ class Enrollments:
         row = self._get_row(claim.device_key)
         if claim.token_id is None:
             return RejectionCause.UNAUTHORIZED if claim.generation < row.generation else None
-        if (token := self.get_token(claim.token_id)) is None:
+        if (token := self.get_token(claim.token_id)) is None or token.is_placeholder:
             return RejectionCause.UNAUTHORIZED
         if token.is_revoked:
             return RejectionCause.ENROLLMENT_REVOKED
@@ -127,9 +138,13 @@ class Enrollments:
                         self._grant_claim(claim, min_generation, version)
             case AddEnrollmentToken() if command.token_id not in self._token_indexes:
                 self._store_token(command.build_token())
-            case RevokeEnrollmentToken(token_id) if token := self.get_token(token_id):
-                self._store_token(replace(token, is_revoked=True))
-                index = self._token_indexes[token_id]
+            case RecordCredentials(credentials):
+                for credential in credentials:
+                    self._record_credential(credential, version)
+            case RevokeEnrollmentToken(token_id) if command.allows_unknown_token or self.get_token(token_id):
+                token = self.tokens[index := self._find_or_add_token(token_id)]
+                are_devices_reset = token.are_devices_reset or command.resets_devices
+                self._store_token(replace(token, is_revoked=True, are_devices_reset=are_devices_reset))
                 for row in list(map(self._get_row, self._row_indexes)) if command.resets_devices else ():
                     if row.token_index == index:
                         self._reset_device(row, command.min_generation, version)
@@ -154,7 +169,10 @@ class Enrollments:
                     return f"{token_id=} is revoked or has other values"
             case RevokeEnrollmentToken(token_id):
                 if (token := self.get_token(token_id)) is None:
-                    return f"the pool has no enrollment token with {token_id=}"
+                    return (
+                        f"the pool has no enrollment token with {token_id=}; if it is newer than the pool's "
+                        "backup or access rules, pass --allow-unknown-token"
+                    )
                 if not token.is_revoked:
                     return f"after_version={command.after_version} is not a version of this pool"
             case ReserveDevices() | MoveDevices() | ResetDevices():
@@ -203,6 +221,25 @@ class Enrollments:
             row = row._replace(site_index=self._add_site(token.site), token_index=index, move_version=version)
         generation = max(row.generation + 1, claim.generation + 1, min_generation)
         self._store_row(row._replace(generation=generation, secret_hash=claim.secret_hash))
+
+    def _record_credential(self, credential: UnrecordedCredential, version: int) -> None:
+        row = self._get_row(credential.device_key)
+        if credential.generation <= row.generation:
+            return
+        index = _NO_INDEX if credential.token_id is None else self._find_or_add_token(credential.token_id)
+        if index not in (_NO_INDEX, row.token_index):
+            self._store_token(replace(self.tokens[index], device_count=self.tokens[index].device_count + 1))
+        row = row._replace(generation=credential.generation, token_index=index)
+        if self.is_token_reset(credential.token_id):
+            self._reset_device(row, 0, version)
+        else:
+            self._store_row(row._replace(secret_hash=_UNKNOWN_SECRET_HASH))
+
+    def _find_or_add_token(self, token_id: str) -> int:
+        """Return the token's index. An unknown token gets a placeholder."""
+        if token_id not in self._token_indexes:
+            self._store_token(EnrollmentToken(token_id=token_id, site="", expiry_seconds=0, device_limit=0))
+        return self._token_indexes[token_id]
 
     def _reset_device(self, row: _Row, min_generation: int, version: int) -> None:
         generation = max(row.generation + 1, min_generation)

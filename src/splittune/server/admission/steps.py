@@ -18,6 +18,7 @@ from splittune.protocol.messages import Ack, RefusalCause, Rejection, RejectionC
 from splittune.replication.interface import RoundReport
 from splittune.replication.member import Member
 from splittune.server.admission.announced_servers import AnnouncedServers
+from splittune.server.admission.credential_recorder import CredentialRecorder
 from splittune.server.admission.device_states import DeviceAdmission, DeviceAdmissions
 from splittune.server.admission.load import DecayingCount
 from splittune.server.admission.pacing import CommitTimes
@@ -70,6 +71,7 @@ class StepService:
         self._loop = asyncio.get_running_loop()
         self._current_ledger = SharedCall(self._update_ledger, _POLL_SECONDS)  # It reads etcd.
         self.rollback_detector = RollbackDetector(member, self._current_ledger.wait_for_call)
+        self._credential_recorder = CredentialRecorder(member, self._request_timeout_seconds)
         self._last_serving_time = -math.inf
         self._uploads = DecayingCount(_UPLOAD_RATE_ROUNDS * settings.target_round_seconds)
         self._commit_times = CommitTimes()
@@ -78,8 +80,10 @@ class StepService:
 
     async def check_access(self, caller: Caller, *, checks_generation: bool = True) -> None:
         """Deny access only from a ledger that was current during this call, since a device then stops."""
+        if caller.generation:
+            await self._credential_recorder.record_credential(caller)
         control = self._member.ledger.control
-        is_replaced = checks_generation and self._is_credential_replaced(caller)
+        is_replaced = checks_generation and self.is_credential_replaced(caller)
         if is_replaced or caller.device_id in control.revoked_device_ids or control.is_access_unconfirmed:
             await self._current_ledger.wait_for_call()
             control = self._member.ledger.control
@@ -95,10 +99,10 @@ class StepService:
         _, site = self._member.ledger.enrollments.get_generation_and_site(caller.device_key)
         return caller if site in (None, caller.site) else msgspec.structs.replace(caller, site=site)
 
-    def _is_credential_replaced(self, caller: Caller) -> bool:
-        return (
-            caller.generation < self._member.ledger.enrollments.get_generation_and_site(caller.device_key)[0]
-        )
+    def is_credential_replaced(self, caller: Caller) -> bool:
+        enrollments = self._member.ledger.enrollments
+        min_generation, _ = enrollments.get_generation_and_site(caller.device_key)
+        return caller.generation < min_generation or enrollments.is_token_reset(caller.enrollment_token_id)
 
     async def begin_step(
         self, caller: Caller, sequence: int, chain_hash: bytes, last_ticket: Ticket | None

@@ -23,6 +23,7 @@ from splittune.protocol.enrollment import (
     EnrollmentCommand,
     GrantClaims,
     MoveDevices,
+    RecordCredentials,
     ReserveDevices,
     ResetDevices,
     RevokeEnrollmentToken,
@@ -61,8 +62,8 @@ _MAX_EXPIRY_SECONDS = int(datetime(9999, 1, 1, tzinfo=UTC).timestamp())
 
 def normalize_enrollment_command(command: EnrollmentCommand) -> EnrollmentCommand:
     """Validate an operator's command, and normalize its names. Raises InvalidInputError."""
-    if isinstance(command, GrantClaims):
-        raise InvalidInputError("only a server can issue type=grant_claims")
+    if isinstance(command, GrantClaims | RecordCredentials):
+        raise InvalidInputError(f"only a server can issue type={command.__struct_config__.tag}")
     if isinstance(command, ReserveDevices | MoveDevices | ResetDevices):
         if (id_count := len(command.device_ids)) > DEVICE_BATCH_SIZE:
             raise InvalidInputError(f"device_ids has {id_count:,} ids; at most {DEVICE_BATCH_SIZE:,} fit")
@@ -121,9 +122,14 @@ class EnrollmentApi:
             await self._commit.wait_for_call()
             if not await self._check_claim(caller, claim):  # An operator has reset the device since.
                 raise build_refusal(RefusalCause.UNAVAILABLE, 1.0)
-        generation, site = self._services.member.ledger.enrollments.get_generation_and_site(claim.device_key)
+        enrollments = self._services.member.ledger.enrollments
+        generation, site = enrollments.get_generation_and_site(claim.device_key)
         identity = Identity(
-            role=Role.DEVICE, id=caller.device_id, site=site or caller.site, generation=generation
+            role=Role.DEVICE,
+            id=caller.device_id,
+            site=site or caller.site,
+            generation=generation,
+            enrollment_token_id=enrollments.get_device_token_id(claim.device_key),
         )
         token = self._services.secrets.signer.sign_token(identity)
         return IssuedCredential(id=identity.id, site=identity.site, token=token, generation=generation)
@@ -136,11 +142,11 @@ class EnrollmentApi:
             return True
         cause, token_id = enrollments.find_rejection_cause(claim), claim.token_id
         if token_id is None:
-            if cause:
+            if self._services.steps.is_credential_replaced(caller):
                 raise build_replacement_rejection(caller)
             return False
         name, remedy = f"the enrollment token {token_id!r}", "ask the operator for a new one"
-        if (token := enrollments.get_token(token_id)) is None:
+        if (token := enrollments.get_token(token_id)) is None or token.is_placeholder:
             raise build_rejection(RejectionCause.UNAUTHORIZED, f"this pool does not have {name}; {remedy}")
         if cause is RejectionCause.ENROLLMENT_REVOKED:
             raise build_rejection(cause, f"{name} is revoked; {remedy}")
