@@ -1,4 +1,4 @@
-# One slow server of three delayed every round (partly open)
+# One slow server of three delayed every round
 
 **Found by.** A model-labelled review of the journal (0611).
 
@@ -14,13 +14,13 @@ more than two target rounds. Such a delay costs far more than a third of the cap
 
 **Cost.** That of 0611, now also for small pools.
 
-**Open.** Three copies on three servers need every server. So rounds must wait for one whose disk, downlink or votes are slow. A pool of two also
+**Left open,** until [1682](../1682-demotion-by-its-cost.md), except for the first case. Three copies on three servers need every server. So rounds must wait for one whose disk, downlink or votes are slow. A pool of two also
 waits for a slow uplink: only one member sees the delay, and its own downlink could be the cause.
 
 A delay below two target rounds is tolerated, since taking a third of the capacity can cost more. With six closed-loop devices on real
 processes, an uplink of 150 kB/s first caused several evictions. The server then stayed at `NO_TILES`, and the pool acked 8 steps/s instead of 58,
 in rounds of 0.7 s. A larger pool also waits for such delays if its devices cannot follow redirects, as behind a load balancer.
-The test is expected to fail in these three cases.
+The test failed in these three cases.
 
 We looked again for a small fix, by reading, and built none. The only lever is `_TOLERATED_DELAY_ROUNDS`. The measured rounds of 0.7 s equal the target, and
 a full round of a healthy pool takes as long, so a lower tolerance would take the steps from a member that is merely busy. At the pool's capacity that

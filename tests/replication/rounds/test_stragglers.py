@@ -42,6 +42,13 @@ def test_one_slow_receiver_names_nobody():
     assert select_majority([]) == set()
 
 
+def test_only_late_gradients_count_in_a_pool_of_two():
+    slow_sender_times = {Topic.GRADIENT: {0: 5.0, 1: 5.0}, Topic.UPDATE: {0: 9.0, 1: 5.1}}
+    other_times = {Topic.GRADIENT: {0: 5.0, 1: 8.9}, Topic.UPDATE: {0: 9.0, 1: 9.0}}
+
+    assert select_majority([find_late_ranks(times, 1.0) for times in (slow_sender_times, other_times)]) == {1}
+
+
 def test_occasional_lateness_demotes_nobody():
     policy = create_policy(8)
     for _ in range(100):
@@ -60,7 +67,12 @@ def test_late_coordinator_loses_its_duties_in_turn_and_regains_them():
     assert not policy.get_ranks_with(Demotion.NO_STEPS)
     add_rounds(policy, 1, [0])
     assert policy.get_ranks_with(Demotion.NO_STEPS) == {0}
-    add_rounds(policy, 64)
+    add_rounds(policy, 16)
+    assert not policy.get_ranks_with(Demotion.NO_STEPS)
+    add_rounds(policy, 4, [0])
+    add_rounds(policy, 63)
+    assert policy.get_ranks_with(Demotion.NO_STEPS) == {0}  # The second hold is longer.
+    add_rounds(policy, 1)
     assert (policy.get_ranks_with(Demotion.NO_STEPS), policy.coordinator_rank) == (set(), 1)
     add_rounds(policy, 64)
     assert policy.coordinator_rank == 0
@@ -85,9 +97,14 @@ def test_member_that_is_always_late_replaces_one_that_was_late_twice():
 
 
 def test_only_long_delays_extend_the_hold_and_by_three_minutes_at_most():
-    for delay_seconds, hold_seconds in [(2.0, 0), (3.0, 20), (100.0, 180)]:
+    for delay_seconds, compute_seconds, hold_seconds in [
+        (0.75, 0, 0),
+        (1.75, 0, 20),
+        (1.75, 2, 0),
+        (100, 0, 180),
+    ]:
         policy = create_policy(3, target_round_seconds=1.0)
-        policy.extend_hold({Topic.GRADIENT: {0: 0.0, 1: 0.0, 2: delay_seconds}}, 1000)
+        policy.extend_hold({Topic.GRADIENT: {0: 0.0, 1: 0.0, 2: delay_seconds}}, compute_seconds, 1000)
 
         assert policy.get_hold_round_count(1000 + hold_seconds) == 64
         assert not hold_seconds or policy.get_hold_round_count(999 + hold_seconds) > 10**9

@@ -192,18 +192,9 @@ def delay_tiles(patch, simulation, name, delay_seconds):
     patch.setattr(network, "send", send_later)
 
 
-WAITS_FOR_SLOW_MEMBER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/0913")
-
-
+# These devices ignore redirects, as they must behind a load balancer.
 @pytest.mark.parametrize(
-    ("server_count", "delay_seconds"),
-    [
-        (5, 1.5),
-        (3, 1.5),
-        pytest.param(2, 1.5, marks=WAITS_FOR_SLOW_MEMBER),
-        pytest.param(3, 0.3, marks=WAITS_FOR_SLOW_MEMBER),  # Less than two target rounds.
-        pytest.param(5, 0.3, marks=WAITS_FOR_SLOW_MEMBER),  # These devices ignore redirects.
-    ],
+    ("server_count", "delay_seconds"), [(5, 1.5), (3, 1.5), (2, 1.5), (3, 0.3), (5, 0.3)]
 )
 def test_member_with_a_slow_uplink_is_rarely_tried_again(monkeypatch, server_count, delay_seconds):
     simulation = create_busy_pool(8, server_count)

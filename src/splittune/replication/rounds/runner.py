@@ -284,7 +284,8 @@ class EpochRunner:
             await cancel_tasks([result])
         attempt.timeline.record_event("commit")
         if self.policy:
-            self.policy.extend_hold(attempt.channel.mailbox.arrival_times, get_time())
+            compute_seconds = attempt.computation.report.busy_seconds if attempt.computation else 0.0
+            self.policy.extend_hold(attempt.channel.mailbox.arrival_times, compute_seconds, get_time())
         return record
 
     async def _watch_lag(self, version: int) -> NoReturn:

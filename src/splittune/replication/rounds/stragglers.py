@@ -17,10 +17,11 @@ from splittune.replication.formats.peer_messages import Topic
 _MAX_DELAY_ROUNDS = 0.25  # As a multiple of target_round_seconds.
 _MEMBERS_PER_DEMOTION = 4  # A smaller pool demotes one member, and takes its steps only after long delays.
 _HOLD_ROUND_COUNT = 64  # Only its duties can show whether a member has recovered.
+_FIRST_HOLD_FRACTION = 0.25  # At NO_STEPS. Most losses of CPU time last only seconds (journal/1682).
 # Long rounds get a shorter hold, since a demotion lengthens the exchange of the other members (journal/0362).
 _MAX_HOLD_SECONDS = 180.0
 # Trying a member again costs as much as its late rounds did, so long delays extend the hold (journal/0611).
-_TOLERATED_DELAY_ROUNDS = 2.0
+_TOLERATED_DELAY_ROUNDS = 0.75
 _HOLD_PER_DELAY = 20.0
 EXTENDED_HOLD_ROUND_COUNT = 1 << 62
 _logger = logging.getLogger(__name__)
@@ -44,7 +45,10 @@ def find_late_ranks(
     No member needs the scores before the updates, which can follow them by most of a large model's round.
     """
     late_ranks, deadline = set[int](), -math.inf
-    for topic in (Topic.GRADIENT, Topic.UPDATE, Topic.SCORES):
+    topics = [Topic.GRADIENT, Topic.UPDATE, Topic.SCORES]
+    # Of two members, the slow one sees the other's updates late, since those wait for its own gradients.
+    is_pair = all(len(arrival_times.get(topic, ())) <= 2 for topic in topics)
+    for topic in topics[:1] if is_pair else topics:
         times = arrival_times.get(topic, {})
         if early_times := sorted(times.values())[: -max(1, len(times) // 4)]:
             deadline = max(deadline, early_times[-1] + _MAX_DELAY_ROUNDS * target_round_seconds)
@@ -53,9 +57,12 @@ def find_late_ranks(
 
 
 def select_majority(reports: Sequence[Collection[int]]) -> set[int]:
-    """Return the ranks that most reports name, so that one slow receiver demotes nobody."""
+    """Return the ranks that most reports name, so that one slow receiver demotes nobody.
+
+    Of two reports, one suffices. A demotion then relieves the slow direction, whichever end is at fault.
+    """
     counts = Counter(rank for report in reports for rank in report)
-    return {rank for rank, count in counts.items() if 2 * count > len(reports)}
+    return {rank for rank, count in counts.items() if 2 * count > len(reports) or len(reports) == 2}
 
 
 def select_group_majorities(reports: Mapping[int, Collection[int] | None], group_count: int) -> set[int]:
@@ -76,6 +83,7 @@ class _MemberTiming:
     demotion: Demotion = Demotion.NONE
     late_score: float = 0.0  # A late round adds 1, and any other subtracts 0.25.
     timely_round_count: int = 0  # Since the last late round or promotion.
+    no_steps_count: int = 0  # Of its demotions to NO_STEPS since it last had all duties.
 
 
 class DemotionPolicy:
@@ -99,10 +107,16 @@ class DemotionPolicy:
         """Return the value for this member's next plan."""
         return EXTENDED_HOLD_ROUND_COUNT if now < self._hold_end_time else self._hold_round_count
 
-    def extend_hold(self, arrival_times: Mapping[Topic, Mapping[int, float]], now: float) -> None:
-        """Account for the time by which a round's last tiles followed most others."""
+    def extend_hold(
+        self, arrival_times: Mapping[Topic, Mapping[int, float]], compute_seconds: float, now: float
+    ) -> None:
+        """Account for the time by which a round's last tiles followed most others.
+
+        Without the late member's steps, the others would compute for longer than this member's compute_seconds.
+        """
         topic_times = (arrival_times.get(topic, {}).values() for topic in (Topic.GRADIENT, Topic.UPDATE))
         delay_seconds = sum(max(times) - median_low(times) for times in topic_times if times)
+        delay_seconds -= compute_seconds / max(1, len(self._states) - 1)
         hold_seconds = _HOLD_PER_DELAY * max(0.0, delay_seconds - self._tolerated_delay_seconds)
         self._hold_end_time = min(max(self._hold_end_time, now) + hold_seconds, now + _MAX_HOLD_SECONDS)
 
@@ -120,12 +134,17 @@ class DemotionPolicy:
                     and state.late_score >= _DEMOTION_SCORES[state.demotion]
                 ):
                     state.demotion, state.late_score = Demotion(state.demotion + 1), 0.0
+                    state.no_steps_count = (
+                        state.no_steps_count + 1 if state.demotion is Demotion.NO_STEPS else 0
+                    )
                     _logger.warning("%s delays the rounds; demotion=%s", state.member_id, state.demotion.name)
                 state.late_score = min(state.late_score, _MAX_LATE_SCORE)
             else:
                 state.late_score = max(0.0, state.late_score - 0.25)
                 state.timely_round_count += 1
-                if state.demotion and state.timely_round_count >= hold_round_count:
+                is_first_hold = state.demotion is Demotion.NO_STEPS and state.no_steps_count == 1
+                fraction = _FIRST_HOLD_FRACTION if is_first_hold else 1
+                if state.demotion and state.timely_round_count >= fraction * hold_round_count:
                     state.demotion, state.timely_round_count = Demotion(state.demotion - 1), 0
                     _logger.info("%s regains duties; demotion=%s", state.member_id, state.demotion.name)
 
