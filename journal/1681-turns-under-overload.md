@@ -7,9 +7,23 @@ rounds leave room for about 0.3 s. Each step also took 2.8 requests (0382), whos
 several steps on the grants of its acks. The acks that withhold their grant are 1.25 times the slots of the next 4 s. Those devices call `begin`, where the backlog admits the surplus, so a tenth
 of the load is controlled without delay. A device that was being served waits for at least 3 to 8 s, because a shorter wait removes no load.
 
-- **The backlog's limit depends on the recent load.** Below the capacity, a backlog comes from a burst or a stall and drains by itself, so 1 s is admitted. Otherwise the limit is 0.35 s.
+- **The backlog's limit depends on the recent load.** Below the capacity, a backlog comes from a burst or a stall and drains by itself, so 1 s is admitted. Otherwise the limit is 0.35 s. While devices wait, one without a reservation is admitted below 0.2 s, or 0.14 s in a deep overload.
 - **A second bucket counts the uploads.** Its error at each round corrects the backlog without the uploads' delay.
 - **The capacity** is the speed times the median part of a saturated round in which the server computed. It no longer depends on a round's size.
+
+## Results
+
+The model of 1680 with 8 servers, for the 60 s from the onset; before, then after. An upload is on time if its ack follows within 1.7 s, which leaves 0.3 s for the link.
+The capacity ignores pauses and a round's fixed cost, which take about 1.5%.
+
+| Load over the capacity | Acked, of the capacity | Uploads on time | `begin` requests for each ack |
+|---|---|---|---|
+| From 0.67 to 1.1 | 97.0 to 98.6%; 97.1 to 98.5% | 81.9 to 82.5%; 98.9 to 99.4% | 0.25; 0.34 |
+| From 0.67 to 3 | 91.9 to 93.3%; 94.6 to 95.3% | 76.2 to 79.5%; **99.2 to 99.4%** | 1.9; 1.2 |
+| From 0 to 3 | 87.8 to 90.4%; 92.8 to 94.7% | 84.9 to 85.5%; 96.5 to 97.2% | 2.0; 1.2 |
+
+No upload was refused at three times the capacity. **The last row misses 99%.** For its first 0.4 s, that overload looks like a burst, and part of what is then admitted is late.
+A burst limit of 0.8 s did not remove that, and would refuse devices that step in phase.
 
 ## What failed
 

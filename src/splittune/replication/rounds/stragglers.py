@@ -112,7 +112,7 @@ class DemotionPolicy:
     ) -> None:
         """Account for the time by which a round's last tiles followed most others.
 
-        Without the late member's steps, the others would compute for longer than this member's compute_seconds.
+        compute_seconds is this member's. It would grow if the late member's steps moved to the others.
         """
         topic_times = (arrival_times.get(topic, {}).values() for topic in (Topic.GRADIENT, Topic.UPDATE))
         delay_seconds = sum(max(times) - median_low(times) for times in topic_times if times)
