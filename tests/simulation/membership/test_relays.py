@@ -123,3 +123,15 @@ def test_servers_that_start_one_after_another_join_together():
         assert simulation.record.epoch <= epoch + 2
 
     simulation.run(start_servers)
+
+
+def test_large_group_waits_for_a_server_that_connects_slowly():
+    simulation = Simulation(7, server_count=20, device_count=0)
+
+    async def delay_connections():
+        simulation.cut_links.update(product(["s5"], simulation.names))
+        simulation.schedule_action(9, simulation.cut_links.clear)
+        await simulation.wait_for_full_pool()
+        assert simulation.record.epoch == 1
+
+    simulation.run(delay_connections)

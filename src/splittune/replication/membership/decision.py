@@ -43,16 +43,14 @@ class Observation:
         )
 
     @cached_property
-    def unlinked_ids(self) -> dict[str, set[str]]:
-        """For each server, the others with which it cannot exchange tiles."""
-        member_ids = frozenset(self.heartbeats)
-        result: dict[str, set[str]] = {key: set() for key in member_ids}
-        for key, heartbeat in self.heartbeats.items():
-            linked_ids = heartbeat.reachable_member_ids - heartbeat.unconfirmed_link_ids
-            for other in member_ids - linked_ids - {key}:
-                result[key].add(other)
-                result[other].add(key)
-        return result
+    def _linked_ids(self) -> dict[str, frozenset[str]]:
+        return {key: p.reachable_member_ids - p.unconfirmed_link_ids for key, p in self.heartbeats.items()}
+
+    def can_exchange_tiles(self, member_id: str, other_ids: Collection[str]) -> bool:
+        linked_ids = self._linked_ids
+        return linked_ids[member_id].issuperset(other_ids) and all(
+            member_id in linked_ids.get(key, ()) for key in other_ids
+        )
 
     def meets_policy(self, member_ids: Collection[str]) -> bool:
         return is_durable((self.heartbeats[key].info.zone for key in member_ids), self.policy)
@@ -142,7 +140,7 @@ def _replace_unreachable_members(
     own_id, current_ids = observation.member_id, _add_joiners(observation, connected_ids, joiner_ids)
     member_count = len(current_ids) if observation.meets_policy(current_ids) else 0
     subsets = {
-        tuple(key for key in connected_ids if key not in observation.unlinked_ids[joiner_id])
+        tuple(key for key in connected_ids if observation.can_exchange_tiles(joiner_id, [key]))
         for joiner_id in joiner_ids
     }
     candidates = (
@@ -181,7 +179,7 @@ def _add_joiners(observation: Observation, healthy_ids: list[str], joiner_ids: l
     member_ids = [key for key in healthy_ids if not heartbeats[key].is_leaving]
     # Trying the observer first guarantees that a pool formed from joiners alone contains it.
     for key in sorted(joiner_ids, key=lambda key: (key != own_id, heartbeats[key].is_backing_off)):
-        if observation.unlinked_ids[key].isdisjoint(member_ids) and not (
+        if observation.can_exchange_tiles(key, member_ids) and not (
             heartbeats[key].is_backing_off and _can_run_without(observation, member_ids, key)
         ):
             member_ids.append(key)

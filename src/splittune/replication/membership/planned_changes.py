@@ -15,6 +15,9 @@ _MAX_JOIN_DELAY_SECONDS = 30.0
 _QUIET_SECONDS_PER_ARRIVAL = 0.5
 _MAX_QUIET_SECONDS = 5.0
 _MIN_JOIN_INTERVAL_SECONDS = 2.0
+# More servers than that need seconds to connect to each other, during which some are late or unreachable.
+_MAX_SMALL_GROUP_SIZE = 16
+_CONNECT_SECONDS_PER_SERVER = 0.6
 
 
 class PlannedChangeTimer:
@@ -23,6 +26,7 @@ class PlannedChangeTimer:
     def __init__(self) -> None:
         self._arrival_times: dict[MemberInfo, float] = {}  # Of the servers that are not members.
         self._last_join_time = -math.inf
+        self._group_time: float | None = None  # Since when a large group of servers has been waiting.
         self._reduction_time: float | None = None
         self._leave_time: float | None = None
         self._join_time: float | None = None
@@ -33,6 +37,8 @@ class PlannedChangeTimer:
             self._last_join_time = now
         infos = {peer.info for peer in observation.heartbeats.values() if not peer.is_leaving} - members
         self._arrival_times = {info: self._arrival_times.get(info, now) for info in infos}
+        if change and self._is_partial_join(observation, change, now):
+            return True
         if change is None or (members and not change.is_planned):
             self._reduction_time = self._leave_time = self._join_time = None
             return False
@@ -51,3 +57,31 @@ class PlannedChangeTimer:
         return now < min(
             self._join_time, max([self._last_join_time + _MIN_JOIN_INTERVAL_SECONDS, *end_times])
         )
+
+    def is_still_connecting(self, observation: Observation, now: float) -> bool:
+        """Return whether the observer is in a large group, and has yet to reach some of it."""
+        group_ids, own = (
+            self._get_connecting_ids(observation, now),
+            observation.heartbeats[observation.member_id],
+        )
+        return observation.member_id in group_ids and not (
+            group_ids <= own.reachable_member_ids - own.unconfirmed_link_ids
+        )
+
+    def _is_partial_join(self, observation: Observation, change: MembershipChange, now: float) -> bool:
+        """Return whether change would admit only a part of a large group. Removing a failure never waits."""
+        member_ids = {member.member_id for member in observation.record.members}
+        group_ids, next_ids = (
+            self._get_connecting_ids(observation, now),
+            {m.member_id for m in change.members},
+        )
+        is_join = change.replaces_members or (change.is_planned and member_ids <= next_ids) or not member_ids
+        return bool(group_ids) and is_join and not group_ids | member_ids <= next_ids
+
+    def _get_connecting_ids(self, observation: Observation, now: float) -> frozenset[str]:
+        """Return the servers outside the epoch, if they are a large group whose time to connect remains."""
+        member_ids = (member.member_id for member in observation.record.members)
+        group_ids = observation.live_ids.union(observation.heartbeats).difference(member_ids)
+        self._group_time = (self._group_time or now) if len(group_ids) > _MAX_SMALL_GROUP_SIZE else None
+        is_early = self._group_time and now < self._group_time + _CONNECT_SECONDS_PER_SERVER * len(group_ids)
+        return group_ids if is_early else frozenset()

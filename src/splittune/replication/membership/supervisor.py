@@ -86,6 +86,8 @@ class Supervisor:
         if self._context.peers.is_pool_replaced:  # An epoch without those members would serve again.
             return None
         observation = self._build_observation()
+        if self._timer.is_still_connecting(observation, get_time()):
+            return None
         if self._decision is None or self._decision[0] != observation:
             self._decision = observation, decide_membership(observation)
         change = self._decision[1]
@@ -249,13 +251,14 @@ class Supervisor:
     def _get_delay_seconds(self, change: MembershipChange) -> float:
         """Return how long a failure must last before this member raises the epoch (journal/0147)."""
         context = self._context
-        if change.replaces_members:
-            return context.settings.lag_timeout_seconds  # The joiners may still be connecting to them.
+        rank = change.members.index(context.info) if context.info in change.members else 0
+        turn_seconds = rank // _CONCURRENT_PROPOSER_COUNT * self._interval_seconds
+        if change.replaces_members:  # The joiners may still be connecting to them.
+            return context.settings.lag_timeout_seconds + turn_seconds
         if change.keeps_blocker:
             return 8 * self._interval_seconds  # The other end of a failed link may reach a joining server.
         if change.members[0] != context.info:  # The lowest survivor acts first, and then a few at a time.
-            rank = change.members.index(context.info) if context.info in change.members else 0
-            return (4 + rank // _CONCURRENT_PROPOSER_COUNT) * self._interval_seconds
+            return 4 * self._interval_seconds + turn_seconds
         if change.has_overdue_member:  # Machines that fail together expire later if the relays fail too.
             return 3 * self._interval_seconds
         # Without a commit in this epoch, the failure may recur at once, and must not cause a busy loop.
@@ -300,12 +303,12 @@ class Supervisor:
     def _describe_failed_links(self) -> str:
         """Name the live members with which this server, if it is not a member, cannot exchange tiles."""
         context, members = self._context, self._context.view.record.members
-        if context.info in members or not context.view.has_grace_period_elapsed:
+        if not members or context.info in members or not context.view.has_grace_period_elapsed:
             return ""
         observation, own_id = self._build_observation(), context.info.member_id
         live_ids = {m.member_id for m in members} & (observation.live_ids | observation.heartbeats.keys())
         names = ", ".join(
-            sorted(live_ids - (observation.heartbeats.keys() - observation.unlinked_ids[own_id]))
+            sorted(key for key in live_ids if not observation.can_exchange_tiles(own_id, [key]))
         )
         return names and (
             "cannot join: no connection in both directions between "
