@@ -31,7 +31,7 @@ member, plus the peer timeout, to be noticed. Pools of up to eight keep direct h
 
 ## Epochs
 
-An epoch admitted only the servers that had surveyed the history since the previous epoch, and the decision took O(N^3) steps with N joiners. It now uses one table of failed links.
+An epoch admitted only the servers that had surveyed the history since the previous epoch, and the decision took O(N^3) steps with N joiners. It now uses set operations.
 A join, and a pool's first epoch, wait while another server that appeared within 10 s is not ready, for 0.5 s for each further waiting server (at most 5 s), and until 2 s after the previous join. The limit is 30 s.
 One returning server does not wait. Counting all arrivals of the last 30 s was tried, and delayed each join of a rolling restart by 5 s.
 
@@ -43,8 +43,15 @@ After a failure, the lowest survivor proposes the epoch, and the others follow e
 
 | Servers; their cores | All serve after | Epochs | An idle server's CPU: mean; relay | Loopback bytes a server | etcd's CPU and bytes for each server |
 |---|---|---|---|---|---|
-| 24; 8, with keepalives after 2 s | 23 s | 3 | 4.0%; 7.1% | 20.5 kB/s | 1.0%; 2.9 kB/s |
-| 48; 7, likewise | 45 s | 1 | 4.9%; 12.8% | 25.2 kB/s | 0.5%; 0.7 kB/s |
-| 64; 7 | Not within 100 s | Over 20 | | | |
+| 24; 7 | 23 s | 1 | 4.7%; 8.6% | 16.1 kB/s | 0.7%; 2.8 kB/s |
+| 48; 7 | 47 s | 1 | 5.2%; 12.4% | 16.7 kB/s | 0.6%; 0.7 kB/s |
+| 96; 26, shared with other work | Not within 90 s | 5 | Not measured | | |
 
-With nine servers on each core, an epoch's start delays some server past the peer timeout, which starts the next epoch.
+**The target for 96 servers is missed.** The last run had its first epoch after 75 s, evicted six late servers in three epochs, and had not readmitted all of them at 90 s.
+When 24 servers joined 24 at 20 steps/s, they needed one epoch, and the longest gap between acks was 1.26 s. Their starts saturated the 7 cores, so only 21% of the steps were on time in the worst 10 s.
+
+Five earlier runs of 96, and one of 64 on 7 cores, did not settle, and most went through 20 epochs or more. A part of the servers formed an epoch while the others still made their 380 TLS handshakes each. The evicted servers were mostly the relays, one after
+another, since a relay needs more than an equal share of a saturated machine. A sixth of a server's time went to a table of all failed links, which is large while few are connected.
+Now a group of more than 16 servers gets 0.6 s for each to connect completely, a server in it decides nothing until its own links work, and links are checked without that table.
+
+**Left.** A relay's work still grows with the pool. Several pairs of relays, each for a part of the pool, would bound it. Every pair of servers still connects, since every round needs that.

@@ -12,7 +12,7 @@
 
 If the record has moved on before that read, the coordinator aborts as before, and applies the round if the next epoch's record contains it. Two servers that propose the same epoch may both be told that they succeeded, which is true of the record.
 
-**Result.** `benchmarks/faults/recovery.py etcd`, with six servers of the reference model at 200 steps/s: the longest gap between acks was 0.77 s after a kill and 0.80 s after a pause,
-against 0.72 s without a fault. No epoch ended. That is one run.
+**Result.** `benchmarks/faults/recovery.py etcd`, with six servers of the reference model, in three runs. The longest gap between acks was 0.71 to 0.84 s after a kill and 0.72 to 0.80 s after a pause,
+against 0.68 to 0.83 s without a fault, and no epoch ended. At 75 steps/s every step was on time. The two runs at 200 steps/s were at or above the capacity.
 
 **Left.** The 40 ms from a quorum of disks to the commit on a cluster ([1433](1433-where-the-time-goes-with-int16.md)) were not shortened. One machine does not reproduce them.

@@ -32,3 +32,15 @@ In the simulation, with the longest time between two commits:
 | One of 4 or 6 members stops, and each sync of a snapshot takes 5 s | At least 5 s | Under 5 s, which is the test's limit |
 | One of 4 or 9 members is killed and returns with an empty disk, and each such sync takes 1 s | Not run | Under 1 s |
 | A snapshot of 3 s on a disk without spare space | 3.0 s | 1.05 s |
+
+`benchmarks/faults/recovery.py`, with six servers of one thread and the reference model in three zones, at 75 steps/s, which is about half of their capacity. It is one run, without a comparison with the previous code.
+
+| Event | Longest gap between acks | Acked within 2 s in the worst 10 s |
+|---|---|---|
+| None | 0.68 s | 100% |
+| The coordinator is killed; it joins again | 0.59; 0.82 s | 100%; 100% |
+| It pauses for 4 s, and joins again | 1.04 s | 93.8% |
+| It stops as planned; it joins again | 0.65; 0.82 s | 93.5%; 100% |
+| A zone is paused; it resumes | 1.74; 0.74 s | 87.2%; 100% |
+
+The pause and the planned stop miss 99%. The stop's slowest step took 9.1 s although the rounds continued; its cause was not traced.
