@@ -31,6 +31,14 @@ Nothing left before the plan, which waits for the slowest member. So the old exc
 | Both, and all gradients precede all updates | 131 | 197 |
 | **That, and each owner's last tile waits for the plan** | **134** | **200** |
 
+| Three runs each; *before* is the new code with the old order and message sizes | Staged, ms | With all states, ms | Transport's CPU time, ms |
+|---|---|---|---|
+| Light, before | 227, 242, 229 | The same | 91, 94, 87 |
+| Light, now | 135, 133, 134 | 201, 198, 200 | 133, 113, 111 |
+| Heavy, before; now (one run each) | 198; 127 | 198; 186 | 89; 127 |
+
+**The target of 100 ms is missed.** From the slowest member's last gradient, 90 ms remain at light load, and 61 ms at heavy load.
+
 - **A member votes before it has all states, but commits and applies only afterwards.** The states then travel while the disks sync, and an acked round is in as many memories as before. Updates carry their owners' checksums,
   so that the manifest does not wait. A commit without that wait would let four failed holders take a round with them that the others could otherwise repeat.
 - **An update is staged in a buffer of its whole size,** and its state is filled in later. The log, catch-up, snapshots and backups see the same bytes as before.
@@ -52,4 +60,5 @@ Nothing left before the plan, which waits for the slowest member. So the old exc
 | Equal shares for 24 owners | At most 20% of the busiest link | Muon needs whole tiles in large rounds (0262). |
 | A parallel or incremental reduction | Under 10 ms | |
 
-**CPU time did not fall.** A member sends and receives about 45 more messages a round. In the benchmark, 44% of the transport's time is the interpreter, 33% the kernel and 9% the cipher.
+**CPU time rose,** by 20 to 40 ms a round in the slowed benchmark, where every event finds cold caches. A member sends and receives about 45 more messages. One message for all of an owner's states would halve that.
+In the benchmark, 44% of the transport's time is the interpreter, 33% the kernel and 9% the cipher.
