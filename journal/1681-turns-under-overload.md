@@ -25,6 +25,11 @@ The capacity ignores pauses and a round's fixed cost, which take about 1.5%.
 No upload was refused at three times the capacity. **The last row misses 99%.** For its first 0.4 s, that overload looks like a burst, and part of what is then admitted is late.
 A burst limit of 0.8 s did not remove that, and would refuse devices that step in phase.
 
+**Real servers missed the target, and the runs are weak evidence.** Four servers of one core with Pythia-14m started cold, without a warm-up, on a machine whose load average was 60 to 120.
+A server's speed varied threefold between rounds. `benchmarks.pool.slow_server` offered 3.6 to 5.8 times what they acked, in three runs of successive versions of this change.
+Of the acked uploads, 92.6 to 95.6% took at most 2 s. No request timed out, up to 212 uploads were refused, and every site got at least 0.58 of the mean acks for a device.
+No run of the earlier code finished, so there is no real comparison.
+
 ## What failed
 
 | Attempt | Result |
