@@ -30,6 +30,9 @@ server's speed for 6% of the time. We had not tuned on these seeds. Each cell is
 
 So the gain comes mostly from the overflow, and near the capacity it costs more moves, not fewer. The model does not reproduce the late start of the real pool in 1433.
 
+**Real servers,** one run each, as in 1681: one of four was stopped for 40 ms of every 60. At 330 steps/s, about 55% of the capacity, the worst 10 s had 99.5% within 2 s, and 83 uploads
+overflowed. At 550 steps/s, which was above the remaining capacity, an earlier version had 32%.
+
 ## What failed
 
 Most of these runs had 12 modelled servers and three or four seeds, in an earlier form of the model.

@@ -28,7 +28,7 @@ A burst limit of 0.8 s did not remove that, and would refuse devices that step i
 **Real servers missed the target, and the runs are weak evidence.** Four servers of one core with Pythia-14m started cold, without a warm-up, on a machine whose load average was 60 to 120.
 A server's speed varied threefold between rounds. `benchmarks.pool.slow_server` offered 3.6 to 5.8 times what they acked, in three runs of successive versions of this change.
 Of the acked uploads, 92.6 to 95.6% took at most 2 s. No request timed out, up to 212 uploads were refused, and every site got at least 0.58 of the mean acks for a device.
-No run of the earlier code finished, so there is no real comparison.
+A run before streaming rounds had 84.5%. No run of the earlier code finished, so there is no real comparison.
 
 ## What failed
 
