@@ -98,7 +98,6 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     commands: list[Command] = []
     arithmetic: Arithmetic = Arithmetic()
     late_ranks: list[int] | None = None  # In the sender's last complete round; None if it has reported that.
-    finish_seconds: float = 0.0  # From a truncation to the sender's last gradient, in recent rounds.
 
     @property
     def needs_answer(self) -> bool:

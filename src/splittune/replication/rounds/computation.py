@@ -4,7 +4,7 @@ It keeps its results, so that the next epoch can repeat an aborted round's reduc
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Iterable
 
 from splittune.common.buffers import Buffer
 from splittune.common.concurrency import cancel_tasks
@@ -101,9 +101,6 @@ class Computation:
         can_be_stale &= not self._feed.steps.is_stale_count_final
         stale_count = self._select_stale_steps(steps) if can_be_stale else None
         self._feed.add_steps([step.payload for step in steps], stale_count)
-
-    def add_end_callback(self, callback: Callable[[], object]) -> None:
-        self._task.add_done_callback(lambda task: task.cancelled() or callback())
 
     def close(self) -> None:
         if self.is_open:

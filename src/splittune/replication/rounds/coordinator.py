@@ -5,7 +5,6 @@ Time decides only which members and how many of their steps the plan contains. N
 
 import asyncio
 import statistics
-from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -119,28 +118,13 @@ class RoundCoordinator:
         await wait_until(lambda: self._expected_ranks <= self._proposals.keys(), get_grace_seconds())
         self._can_admit = True
         self._admit_steps()
-        untruncated_ranks = set(channel.ranks)
-        for lead_seconds, rank in self._list_slow_members(compute_seconds / 3):
-            has_count = partial(self._step_counts.__contains__, rank)
-            if not await wait_until(has_count, truncation_time - lead_seconds - get_time()):
-                channel.send_message([rank], Topic.TRUNCATE)
-                untruncated_ranks.remove(rank)
         if not await wait_until(lambda: is_complete() and self._has_quorum(), truncation_time - get_time()):
-            channel.send_message(untruncated_ranks - self._step_counts.keys(), Topic.TRUNCATE)
+            channel.send_message(set(channel.ranks) - self._step_counts.keys(), Topic.TRUNCATE)
             request_time = get_time()
             await wait_until(self._has_quorum)
             report_time = self._estimate_report_time(request_time, proposal_seconds)
             deadline = max(report_time, self._estimate_longest_step_time(start_time)) + get_grace_seconds()
             await wait_until(is_complete, deadline - get_time())
-
-    def _list_slow_members(self, max_lead_seconds: float) -> list[tuple[float, int]]:
-        """Return by how much earlier than the others to truncate which member, so that all end together."""
-        durations = {rank: p.finish_seconds for rank, p in self._proposals.items() if p.finish_seconds}
-        typical_seconds = statistics.median_low(durations.values() or [0.0])
-        leads = [
-            (min(seconds - typical_seconds, max_lead_seconds), rank) for rank, seconds in durations.items()
-        ]
-        return sorted((lead for lead in leads if lead[0] > 0), reverse=True)
 
     def _estimate_report_time(self, request_time: float, proposal_seconds: float) -> float:
         """Return when a member as distant as the quorum, which has just answered the truncation, does so."""

@@ -25,7 +25,6 @@ class EpochState:
     empty_version: int | None = None  # Of a round in which this member takes no step.
     # That this member computed in the last two rounds.
     last_token_counts: deque[int] = field(default_factory=lambda: deque([0], maxlen=2))
-    finish_seconds: deque[float] = field(default_factory=lambda: deque(maxlen=3))  # See `Proposal`.
     arithmetics: tuple[Arithmetic, ...] = ()  # By rank, from the epoch's first plan.
     late_ranks: list[int] | None = None  # This member's last measurement, until it has reported that.
     selections: list[StepSelection] = field(default_factory=list)  # Of the rounds that it last coordinated.

@@ -6,12 +6,11 @@ also end together, whatever their speed (journal/1560).
 """
 
 import asyncio
-import statistics
 from collections.abc import Callable, Iterable
 
 import msgspec
 
-from splittune.common.concurrency import get_time, run_until_first
+from splittune.common.concurrency import run_until_first
 from splittune.protocol.control import Command
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.formats.peer_messages import Proposal, Topic
@@ -73,7 +72,6 @@ class StepProposer:
             self._take_commands(),
             state.trainer.arithmetic,
             state.late_ranks,
-            statistics.median(state.finish_seconds or [0.0]),
         )
         state.late_ranks = None
         expected_token_count = max(last_token_count, count_tokens(steps))
@@ -218,9 +216,6 @@ class StepProposer:
         computation.report.truncation_flag[0] |= Topic.TRUNCATE in self._channel.mailbox.arrival_times
         computation.close()
         await run_until_first(truncate_on_request(), track_wait(), is_final.wait())
-        if truncation_times := self._channel.mailbox.arrival_times.get(Topic.TRUNCATE):
-            finish_seconds, start_time = self._state.finish_seconds, min(truncation_times.values())
-            computation.add_end_callback(lambda: finish_seconds.append(get_time() - start_time))
         self.return_steps(steps[len(computation.steps) :])
         self._state.last_token_counts[-1] = count_tokens(computation.steps)
         return len(computation.steps)
