@@ -3,10 +3,11 @@
     python experiments/scheduling/round_variants.py serve default,batches SERVE_ARGUMENTS...
     python -m experiments.scheduling.round_variants report default,batches START_TIME END_TIME TRACE...
 
-`serve` is `splittune serve`, and switches to the next variant whenever the Unix time is a multiple of 6 s.
+`serve` is `splittune serve`, and switches to another variant whenever the Unix time is a multiple of 6 s.
 `report` reads the members' `--trace-file`, and skips the first 2 s of each variant's turn (journal/1560).
 """
 
+import random
 import sys
 import threading
 import time
@@ -34,7 +35,6 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
     return {
         "default": [],
         "batches": [(proposer.StepProposer, "_can_stream", lambda *_: False)],  # One take in each round.
-        "common_deadline": [(coordinator.RoundCoordinator, "_list_slow_members", lambda *_: [])],
         "long": set_deadline(1.0),
         "short": set_deadline(0.5),
         "small_window": [(task_queue, "create_queue", create_short_queue)],
@@ -43,10 +43,16 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
     }[name]
 
 
+def select_variant(unix_time: float, variant_count: int) -> int:
+    """Each cycle has another order, since a variant inherits the backlog of the one before."""
+    cycle, index = divmod(int(unix_time // _TURN_SECONDS), variant_count)
+    return random.Random(cycle).sample(range(variant_count), variant_count)[index]
+
+
 def switch_variants(all_changes: list[list[tuple[object, str, object]]]) -> None:
     defaults = [(owner, name, getattr(owner, name)) for changes in all_changes for owner, name, _ in changes]
     while True:
-        for change in [*defaults, *all_changes[int(time.time() // _TURN_SECONDS) % len(all_changes)]]:
+        for change in [*defaults, *all_changes[select_variant(time.time(), len(all_changes))]]:
             setattr(*change)
         time.sleep(_TURN_SECONDS - time.time() % _TURN_SECONDS + 0.001)
 
@@ -65,9 +71,12 @@ def print_report(names: list[str], start_time: float, end_time: float, paths: li
         for (key, open_time), next_time in zip(
             open_times.items(), list(open_times.values())[1:], strict=False
         ):
-            turn, seconds = divmod(open_time, _TURN_SECONDS)
-            is_settled = _SETTLING_SECONDS <= seconds < _TURN_SECONDS - 0.5
-            if not (turn % len(names) == index and is_settled and start_time <= open_time <= end_time):
+            is_settled = _SETTLING_SECONDS <= open_time % _TURN_SECONDS < _TURN_SECONDS - 0.5
+            if not (
+                select_variant(open_time, len(names)) == index
+                and is_settled
+                and start_time <= open_time <= end_time
+            ):
                 continue
             rows = [row for row in rounds[key] if {"acks", "compute_end"} <= row["events"].keys()]
             rows = [row for row in rows if "step_count" in row]

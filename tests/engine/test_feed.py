@@ -105,6 +105,14 @@ def test_fed_stale_steps_stay_below_a_third_and_are_repeatable(step_count, is_tr
     assert count > 30 or step_count < 150
 
 
+def test_steps_may_be_stale_although_their_batch_is_too_small_to_start():
+    with open_engine() as engine:
+        scores, _ = feed_steps(engine, PAYLOADS, [10, 12], stale_count=9, version=1)
+
+    assert count_tokens(PAYLOADS[:12]) < engine.fed_token_counts.start
+    assert 0 < sum(score.version_lag for score in scores) <= 9
+
+
 def test_non_finite_step_of_a_later_batch_is_found():
     payloads = [corrupt_payload(step) if index == 140 else step for index, step in enumerate(PAYLOADS)]
     with open_engine() as engine, pytest.raises(NonFiniteStepsError) as error:

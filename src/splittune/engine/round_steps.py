@@ -100,13 +100,15 @@ class RoundSteps:
 
     def _update_stale_count(self) -> None:
         if self._max_stale_step_count is not None and not self.is_stale_count_final:
-            token_starts = self.partition.token_starts
-            self.stale_count = count_stale_microbatches(
-                token_starts[: self._count_stable_microbatches() + 1],
-                self.tokens.step_stops[: self._max_stale_step_count + self._fed_steps.stale_step_count],
-                token_starts[-1] if self.is_closed else math.inf,
-            )
-            self.is_stale_count_final = self._fed_steps.is_stale_count_final
+            token_starts = self.partition.token_starts[: self._count_stable_microbatches() + 1]
+            step_stops = self.tokens.step_stops[
+                : self._max_stale_step_count + self._fed_steps.stale_step_count
+            ]
+            token_count = token_starts[-1] if self.is_closed else math.inf
+            self.stale_count = count_stale_microbatches(token_starts, step_stops, token_count)
+            # The microbatches of the last steps that may be stale become stable only with later steps.
+            is_covered = token_starts[-1] >= step_stops.max(initial=0)
+            self.is_stale_count_final = self._fed_steps.is_stale_count_final and bool(is_covered)
 
     def _append_tokens(self, tokens: Tokens) -> None:
         token_count, label_count = len(self.tokens.segment_lengths), len(self.tokens.labels)

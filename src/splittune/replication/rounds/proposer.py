@@ -77,7 +77,6 @@ class StepProposer:
         expected_token_count = max(last_token_count, count_tokens(steps))
         self._max_stale_token_count = is_busy * state.settings.max_stale_fraction * expected_token_count
         is_open = await self._propose_steps(steps, proposal)
-        channel.timeline.record_event("admission")
         if is_open:
             await run_until_first(
                 self._stream_steps(has_caught_up=proposal.has_caught_up),
@@ -166,10 +165,9 @@ class StepProposer:
         channel.send_message(
             [channel.coordinator_rank], Topic.PROPOSAL, value=msgspec.msgpack.encode(proposal)
         )
-        if not proposal.needs_answer:
-            return False
-        message, _ = await channel.receive_message(Topic.ADMISSION)
-        results = dict(zip(steps, message.value, strict=True))
+        answer = (await channel.receive_message(Topic.ADMISSION))[0].value if proposal.needs_answer else b""
+        channel.timeline.record_event("admission")
+        results = dict(zip(steps, answer, strict=True))
         self.admission_results |= results
         # Until the commit, admission would not count them, and the next rounds would take newer steps.
         deferred_steps = [step for step, result in results.items() if result == AdmissionResult.DEFERRED]
