@@ -101,14 +101,10 @@ def test_stopped_zone_keeps_a_copy_if_steps_commit_while_it_writes_their_parent(
             await lose_staying_zone(simulation, stop, late_names)
 
 
-MAY_OPEN_A_LAST_ROUND = pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/1642")
-
-
 @pytest.mark.parametrize(
     ("server_count", "store_outage_seconds"),
     [
-        *product((3, 4), (0, 8)),  # The second value exceeds an election of etcd's leader.
-        *(pytest.param(6, seconds, marks=MAY_OPEN_A_LAST_ROUND) for seconds in (0, 8)),
+        *product((3, 4, 6), (0, 8)),  # The second value exceeds an election of etcd's leader.
         (4, 60),
     ],
 )

@@ -155,7 +155,7 @@ class Supervisor:
                 and context.info in record.members
                 and record.members.index(context.info) == runner.coordinator_rank
             )
-            runner.set_suspended(is_boundary_needed)
+            runner.set_suspended(is_boundary_needed or self._is_pool_stopping())
             if change is None or change.is_planned:
                 failure_epoch = None
                 is_due = is_boundary_needed and runner.is_between_rounds
@@ -247,6 +247,15 @@ class Supervisor:
     def _is_ready(self) -> bool:
         state = self._lifecycle.state
         return state.is_caught_up and not state.disk_error and self._context.view.is_connected
+
+    def _is_pool_stopping(self) -> bool:
+        """Return whether members may exit at any moment, without which no round commits (journal/1642)."""
+        context, record = self._context, self._context.view.record
+        is_leaving = {peer.info: peer.is_leaving for peer in context.peers.get_heartbeats().values()}
+        is_leaving[context.info] = self._lifecycle.state.is_leaving
+        zones = [info.zone for info in is_leaving if not is_leaving[info]]
+        policy = record.get_required_policy(context.settings)
+        return any(map(is_leaving.get, record.members)) and not is_durable(zones, policy)
 
     def _get_delay_seconds(self, change: MembershipChange) -> float:
         """Return how long a failure must last before this member raises the epoch (journal/0147)."""
