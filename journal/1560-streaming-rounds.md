@@ -51,9 +51,38 @@ The hosts stole more from the first run, so its rows overstate the gain. An earl
 
 **Wrong guess:** that the saved latency should buy a longer round. It gained no capacity here, because 600 ms pass from the close to the acks: 137 to drain the passes, 80 for the median member's
 weight gradients, 130 more for the slowest, 160 until the last update, and 90 for the commit. In 83% of the rounds, the last member had slower cores, and a few members were last in most of them.
-So each member now reports its time from a truncation to its last gradient, and the coordinator truncates it earlier by its excess over the median.
+So the next variant had each member report its time from a truncation to its last gradient, and truncated it earlier by its excess over the median.
 
 ## The second cluster
 
 **Question, written before the run.** With the new exchange, routing and kernels, what rate do 24 servers hold against 0.3.1 on the same machines, and what does each part of the round gain by
 itself? Separate runs differed by more than the variants do, so the servers switch between the variants every 6 s.
+
+Commit ad039e5e ran on Zen 3 hosts **without VNNI**, with limits of 41 TOP/s in int8 and 20 in int16. A step took 34 to 36 ms, against 20 in the first cluster and 9.6 in 1433, so these rates
+say nothing about the target. **0.3.1 did not start,** because the job had been prepared by the new release. Prepare it with the old one.
+
+| Offered; one run of 20 s each | Acked | Within 2 s | Median; p99 | Period | Stale | Idle cores |
+|---|---|---|---|---|---|---|
+| 2,400, a new pool | 2,390 | 99.5% | 1.27; 1.96 s | 597 ms | 5% | 2.8 |
+| 3,000 | 3,000 | 92.7% | 1.48; 2.54 s | 696 ms | 14% | 1.8 |
+| 3,500 | 3,350 | 54% | 1.96 s; unacked | 773 ms | 21% | 1.5 |
+| 4,000 | 3,540 | 32% | 2.89 s; unacked | 769 ms | 22% | 1.2 |
+
+| Variant, at 2,800 steps/s; about 20 rounds each | Period | On the server: median; p99 | From the median member's last gradient to the last |
+|---|---|---|---|
+| Streaming, with the early truncation | 676 ms | 1.16; 2.08 s | 151 ms |
+| **One deadline for all** | 622 ms | 1.01; 1.64 s | 148 ms |
+| 10 microbatches in progress instead of 16 | 651 ms | 1.15; 2.73 s | 111 ms |
+| A deadline of 0.5 of the target instead of 0.7 | 578 ms | 1.12; 2.21 s | 169 ms |
+| A deadline of 1.0 | 796 ms | 1.19; 2.07 s | 189 ms |
+| One take | 657 ms | 1.41; 2.00 s | 200 ms |
+
+The variants ran in this order, and each inherited the backlog of the one before, so the p99 values are unreliable. The script now shuffles the order.
+
+- Streaming by itself lowers the median by 0.25 to 0.4 s.
+- **The early truncation gained nothing,** and is now `experiments/scheduling/early_truncation.patch`. These hosts stole little, so the last member was the one with more tokens in 90% of the rounds. Truncating
+  it earlier only added to its backlog. It was not tried on hosts like the first cluster's.
+- **Too few steps were stale,** while 2.0 cores waited for updates. A round had 2,800 tokens on these hosts, so the stale steps were chosen before the 1,025 from which any microbatch is certain, and the engine
+  used none of them. It now waits for their microbatches. No cluster has run that.
+
+**Left.** After a partition heals, the simulation needs up to 4.6 s instead of 1.5 s until the next commit. `rounds/` grew instead of shrinking.

@@ -38,14 +38,18 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0206 Recovering from a stall](0206-recovering-from-a-stall.md)
 - [0241 Partly stale gradients, int4 gradients, and the rate of large rounds](0241-stale-and-int4-gradients.md)
 - [0242 Rounds that a coordinator plans](0242-coordinator-planned-rounds.md)
-- [0243 Computing at the previous version](0243-stale-steps.md)
-- [0340 Filling the idle cores](0340-filling-the-idle-cores.md)
-- [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md)
+- [0243 Computing at the previous version](0243-stale-steps.md). *Partly superseded by [1560](1560-streaming-rounds.md).*
+- [0340 Filling the idle cores](0340-filling-the-idle-cores.md). *Partly superseded by [1560](1560-streaming-rounds.md).*
+- [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md). *Partly superseded by [1663](1663-handing-over-the-log.md).*
 - [0253 Writes at light load](0253-writes-at-light-load.md)
+- [1560 Streaming rounds](1560-streaming-rounds.md)
+- [1640 Taking bytes off the exchange's critical path](1640-the-exchange.md)
+- [1641 Relays for more members than tiles](1641-relays-for-more-members-than-tiles.md)
+- [1682 Demoting a member only for as long as that pays](1682-demotion-by-its-cost.md)
 
 ## Durability, membership and recovery
 
-- [0046 Metadata stores](0046-metadata-stores.md). *Partly superseded by [0148](0148-quiet-registry-and-release-fence.md).*
+- [0046 Metadata stores](0046-metadata-stores.md). *Partly superseded by [0148](0148-quiet-registry-and-release-fence.md) and [1662](1662-commits-during-an-election.md).*
 - [0080 Backup and restore](0080-backup-and-restore.md)
 - [0081 Recovery after etcd's data is lost](0081-recovery-without-etcd.md)
 - [0110 Creating a pool on purpose](0110-explicit-pool-creation.md)
@@ -79,19 +83,26 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1330 Note keys in the step history](1330-note-keys-in-the-step-history.md)
 - [1310 One stored durability policy](1310-one-stored-durability-policy.md)
 - [1380 Generations of checkpoints](1380-generations-of-checkpoints.md)
+- [1660 Relayed heartbeats, and joins that share an epoch](1660-relayed-heartbeats.md)
+- [1661 Polling etcd for changes only](1661-polling-only-changes.md)
+- [1662 Commits during an election of etcd's leader](1662-commits-during-an-election.md)
+- [1663 Handing the log over beside the rounds](1663-handing-over-the-log.md)
 
 ## Admission and overload
 
 - [0051 Admission, routing and round length](0051-admission-and-routing.md). *Superseded by [0155](0155-round-size-and-routing.md) and [0156](0156-reservations.md).*
 - [0052 HTTPS on the round protocol's event loop](0052-event-loop-and-overload.md). *Superseded by [0150](0150-front-end-process.md) and [0152](0152-handshakes-and-storms.md).*
 - [0117 Timeouts that suit any model size](0117-request-timeouts.md)
-- [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md)
-- [0156 Reservations under overload](0156-reservations.md). *Partly superseded by [0382](0382-suspending-devices.md).*
-- [0382 Suspending a few devices under overload](0382-suspending-devices.md)
+- [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md). *Partly superseded by [1680](1680-routing-by-rounds.md).*
+- [0156 Reservations under overload](0156-reservations.md). *Partly superseded by [0382](0382-suspending-devices.md) and [1681](1681-turns-under-overload.md).*
+- [0382 Suspending a few devices under overload](0382-suspending-devices.md). *Superseded by [1681](1681-turns-under-overload.md).*
 - [0480 Sudden starts and the capacity estimate](0480-sudden-starts-and-the-capacity-estimate.md)
 - [0157 When a light round starts](0157-light-rounds.md). *Partly superseded by [0207](0207-pacing-middling-load.md).*
 - [0207 Pacing at middling load](0207-pacing-middling-load.md)
 - [0227 Background work at the peak rate](0227-background-work-at-the-peak-rate.md)
+- [1680 Routing by each round's excess](1680-routing-by-rounds.md)
+- [1681 Turns of several steps under overload](1681-turns-under-overload.md)
+- [1703 A storm of reconnections](1703-a-storm-of-reconnections.md)
 
 ## Kernels and the engine
 
@@ -114,13 +125,16 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0353 The engine against 0.2.0](0353-the-engine-against-0.2.0.md). *Superseded by [0423](0423-the-final-engine-against-0.2.0.md).*
 - [0420 Sampling the tokens of the backward pass](0420-sampling-the-tokens-of-the-backward-pass.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [0421 The last bit-identical changes](0421-the-last-bit-identical-changes.md)
-- [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
+- [0422 Full-range codes without VNNI](0422-full-range-codes-without-vnni.md). *Partly superseded by [1430](1430-no-setting-gives-wrong-scalars.md) and [1620](1620-int16-sums-of-byte-products.md).*
 - [0423 The final engine against 0.2.0](0423-the-final-engine-against-0.2.0.md)
 - [0430 Products on Intel's AMX](0430-amx-products.md). *Superseded by [1430](1430-no-setting-gives-wrong-scalars.md).*
 - [1301 Int16 forward products](1301-int16-forward-products.md)
 - [1430 No setting gives wrong scalars](1430-no-setting-gives-wrong-scalars.md)
 - [1431 The innermost loop of int16 products](1431-the-int16-loop.md)
 - [1432 Int16 forward passes](1432-int16-forward-passes.md)
+- [1620 Int16 sums of byte products, without VNNI](1620-int16-sums-of-byte-products.md)
+- [1621 Shorter sums in the plus pass](1621-shorter-sums-in-the-plus-pass.md)
+- [1622 Prefetches without bursts](1622-prefetches-without-bursts.md)
 
 ## The optimizer and its encodings
 
@@ -154,6 +168,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0390 The rate of large rounds, and a larger stale share](0390-the-rate-of-large-rounds.md)
 - [0391 The quality table on the final numerics](0391-the-final-quality-table.md). *Superseded by [0440](0440-the-quality-table-with-sampled-rows.md).*
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)
+- [1702 A million devices at 5,000 sites](1702-a-million-devices.md)
+- [1704 Learning speed at three round sizes](1704-learning-speed-by-round-size.md)
 
 ## Devices
 
@@ -179,9 +195,12 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1511 Late load machines](1511-late-load-machines.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
 - [1420 Deleting the int8 front and int8 uploads](1420-deleting-int8-uploads.md)
-- [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md). *Partly superseded by [1442](1442-telling-an-incomplete-file-from-a-trim.md).*
-- [1442 Telling an incomplete file from a trim](1442-telling-an-incomplete-file-from-a-trim.md)
+- [1345 Note keys replace pass markers](1345-note-keys-replace-pass-markers.md)
+- [1442 Telling an incomplete file from a trim](1442-telling-an-incomplete-file-from-a-trim.md). *Superseded by [1600](bugs/1600-a-recurring-checklist-was-skipped.md).*
 - [1500 The upload encoding `int14_10`](1500-upload-encoding.md)
+- [1603 Reusing bundle files by their hash](1603-reusing-bundle-files.md)
+- [1740 A Java client for Android](1740-android-client.md)
+- [1741 The Android client's tokenizer](1741-android-tokenizer.md)
 
 ## Models, notes and exports
 
@@ -209,6 +228,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0450 One server with Pythia-1.4b, and a tuned reference](0450-one-server-at-real-size.md)
 - [0490 GIL transfers and wake-ups for each tile, and three servers of a large back](0490-gil-transfers-for-each-tile.md)
 - [1303 Low-rank adapters at the real size](1303-adapters-at-real-size.md)
+- [1720 The accuracy of adapters](1720-the-accuracy-of-adapters.md)
+- [1721 Adapters in the engine](1721-adapters-in-the-engine.md)
 
 ## Network, front end and access
 
@@ -221,11 +242,14 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0151 The record layer against standard TLS, again](0151-record-layer-against-tls.md)
 - [0152 Handshakes and connection storms](0152-handshakes-and-storms.md)
 - [0153 Servers behind a load balancer](0153-load-balancers.md)
-- [0310 Priorities on a server's uplink](0310-priorities-on-the-uplink.md)
-- [0311 aiohttp in the front end, and h11 under the client](0311-aiohttp-and-h11.md)
+- [0310 Priorities on a server's uplink](0310-priorities-on-the-uplink.md). *Partly superseded by [1640](1640-the-exchange.md).*
+- [0311 aiohttp in the front end, and h11 under the client](0311-aiohttp-and-h11.md). *Partly superseded by [1701](1701-repeated-request-heads.md).*
 - [0312 CPU time outside the kernels](0312-cpu-time-outside-the-kernels.md)
 - [0380 The packets of a step](0380-packets-of-a-step.md)
 - [0381 Wake-ups, huge pages and the CPU time of a step](0381-wake-ups-and-huge-pages.md)
+- [1602 Enrollment tokens](1602-enrollment-tokens.md)
+- [1700 Uploads on a lossy link](1700-uploads-on-a-lossy-link.md)
+- [1701 Repeated request heads](1701-repeated-request-heads.md)
 
 ## Tests, emulation and reviews
 
@@ -252,3 +276,5 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
 - [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)
 - [1470 A check of the durability policy and the stored note keys](1470-check-of-the-policy-and-the-note-keys.md)
+- [1604 The order of the tests](1604-the-order-of-the-tests.md)
+- [1748 One-off checks of the Android client and of enrollment](1748-android-and-enrollment-checks.md)

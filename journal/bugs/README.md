@@ -90,6 +90,8 @@ open when the entry was written. This index marks those that a later entry close
 - [1364 A copy of the job created a second pool](1364-a-copy-of-the-job-created-a-second-pool.md)
 - [1487 The test of a backup blocked revocations](1487-the-test-of-a-backup-blocked-revocations.md)
 - [1488 `doctor` failed on a new job](1488-doctor-failed-on-a-new-job.md)
+- [1601 A server without a quorum answered reads](1601-old-heartbeats-counted-as-a-read-quorum.md)
+- [1750 A restore hid a token's later devices](1750-a-restore-hid-a-tokens-later-devices.md)
 
 ## Copies, disks and pins
 
@@ -161,6 +163,7 @@ open when the entry was written. This index marks those that a later entry close
 - [1472 `recover-metadata` lowered the policy](1472-recover-metadata-lowered-the-policy.md)
 - [1473 `check-removal` ignored the stored policy](1473-check-removal-ignored-the-policy.md)
 - [1474 The upgrade could destroy the identity file](1474-the-upgrade-could-destroy-the-identity-file.md)
+- [1642 A round that opens after most of a zone has stopped](1642-a-round-without-its-stopped-zone.md)
 
 ## Membership and monitoring
 
@@ -209,6 +212,7 @@ open when the entry was written. This index marks those that a later entry close
 - [1405 A restarted server showed old site totals, and stopped servers as unreachable](1405-a-restarted-server-showed-old-site-totals.md)
 - [1406 A site's refusals fell after a kill while etcd was down](1406-refusals-fell-after-a-kill-without-etcd.md)
 - [1458 A kill at the end of an outage of etcd lost the outage's refusals](1458-refusals-were-lost-at-the-end-of-an-outage.md)
+- [1643 A healthy server was demoted, and another evicted](1643-two-false-evictions-and-demotions.md)
 
 ## Numerics, rehearsal and models
 
@@ -234,6 +238,7 @@ open when the entry was written. This index marks those that a later entry close
 - [1164 A returning server rehearsed for the rounds that it had missed](1164-a-returning-server-rehearsed-for-missed-rounds.md)
 - [1392 An export tokenized unlike its source, and did not name it](1392-an-export-tokenized-unlike-its-source.md)
 - [1408 Two limits of the audit ignored the momentum's norm](1408-two-limits-of-the-audit-ignored-the-momentums-norm.md)
+- [1623 Huge activations of a gated MLP buried its output matrix's gradient in rounding noise](1623-huge-activations-of-a-gated-mlp.md)
 
 ## Admission and the front end
 
@@ -390,3 +395,8 @@ open when the entry was written. This index marks those that a later entry close
 - [1444 Released devices considered their bundle outdated](1444-released-devices-considered-their-bundle-outdated.md)
 - [1445 Note keys confirm guesses to the holder of a server's disk or a backup](1445-note-keys-confirm-guesses.md)
 - [1446 Each forked device imported `numpy.ma`](1446-each-forked-device-imported-numpy-ma.md)
+- [1600 A checklist that recurred in a rotated file was skipped](1600-a-recurring-checklist-was-skipped.md)
+- [1745 An Android replacement skipped new notes with recurring texts](1745-android-replacement-skips-recurring-texts.md)
+- [1746 Damage to the Android note store dropped notes](1746-android-damage-drops-notes.md)
+- [1747 A renewal discarded the secret of a granted enrollment](1747-android-renewal-discards-an-enrollment.md)
+- [1751 A replacement skipped added notes whose texts had been removed](1751-a-replacement-skipped-removed-texts.md)

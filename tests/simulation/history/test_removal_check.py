@@ -3,9 +3,12 @@
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from splittune.operations.removal import list_removal_blockers
 from splittune.protocol.operator import HistoryHolders
+from splittune.replication.interface import PoolUnavailableError
+from splittune.replication.lineage.read_quorum import select_survivor_reads
 from splittune.server.api.operator_api import OperatorApi
 from tests.operations.recovery.test_simulated_recovery import TILE_SIZES
 from tests.operations.test_removal import build_status
@@ -41,7 +44,10 @@ def test_heartbeats_of_silent_servers_do_not_permit_their_removal():
         simulation.cut_power(names)
         assert member.get_status().copy_count >= status.copy_count
 
-        assert "the last round has copy_count=0; expected 3" in await list_blockers(member, status, names)
+        with pytest.raises(PoolUnavailableError, match="a read needs half"):
+            await list_blockers(member, status, names)
+        with select_survivor_reads(True):  # The holders' silence must block the removal by itself too.
+            assert "the last round has copy_count=0; expected 3" in await list_blockers(member, status, names)
 
     simulation.run(cut_power)
 
