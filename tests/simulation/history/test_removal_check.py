@@ -44,10 +44,10 @@ def test_heartbeats_of_silent_servers_do_not_permit_their_removal():
         simulation.cut_power(names)
         assert member.get_status().copy_count >= status.copy_count
 
+        with select_survivor_reads(True):  # The holders' silence must block the removal by itself.
+            assert "the last round has copy_count=0; expected 3" in await list_blockers(member, status, names)
         with pytest.raises(PoolUnavailableError, match="a read needs half"):
             await list_blockers(member, status, names)
-        with select_survivor_reads(True):  # The holders' silence must block the removal by itself too.
-            assert "the last round has copy_count=0; expected 3" in await list_blockers(member, status, names)
 
     simulation.run(cut_power)
 
