@@ -1,5 +1,6 @@
 """What a server tells `check-removal` just after other servers have fallen silent."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
@@ -44,10 +45,11 @@ def test_heartbeats_of_silent_servers_do_not_permit_their_removal():
         simulation.cut_power(names)
         assert member.get_status().copy_count >= status.copy_count
 
+        ordinary_read = asyncio.create_task(list_blockers(member, status, names))
         with select_survivor_reads(True):  # The holders' silence must block the removal by itself.
             assert "the last round has copy_count=0; expected 3" in await list_blockers(member, status, names)
         with pytest.raises(PoolUnavailableError, match="a read needs half"):
-            await list_blockers(member, status, names)
+            await ordinary_read
 
     simulation.run(cut_power)
 
