@@ -85,4 +85,8 @@ The variants ran in this order, and each inherited the backlog of the one before
 - **Too few steps were stale,** while 2.0 cores waited for updates. A round had 2,800 tokens on these hosts, so the stale steps were chosen before the 1,025 from which any microbatch is certain, and the engine
   used none of them. It now waits for their microbatches. No cluster has run that.
 
+## The third cluster
+
+**Question, written before the run.** What rate does commit f63cd8c0 hold against 0.3.1 on the same 24 servers, and do its stale steps now fill the wait?
+
 **Left.** After a partition heals, the simulation needs up to 4.6 s instead of 1.5 s until the next commit. `rounds/` grew instead of shrinking.
