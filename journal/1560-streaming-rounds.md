@@ -83,10 +83,34 @@ The variants ran in this order, and each inherited the backlog of the one before
 - **The early truncation gained nothing,** and is now `experiments/scheduling/early_truncation.patch`. These hosts stole little, so the last member was the one with more tokens in 90% of the rounds. Truncating
   it earlier only added to its backlog. It was not tried on hosts like the first cluster's.
 - **Too few steps were stale,** while 2.0 cores waited for updates. A round had 2,800 tokens on these hosts, so the stale steps were chosen before the 1,025 from which any microbatch is certain, and the engine
-  used none of them. It now waits for their microbatches. No cluster has run that.
+  used none of them. It now waits for their microbatches.
 
 ## The third cluster
 
 **Question, written before the run.** What rate does commit f63cd8c0 hold against 0.3.1 on the same 24 servers, and do its stale steps now fill the wait?
+
+The hosts were Zen 4 with VNNI and 62 TOP/s in all, half of 1433's, so the limit was 10,950 steps/s. A step took 18.5 to 19.2 ms. Each row is one run of 20 s, in this order, with the
+settings and links above. The releases did not alternate. `verify` passed P1, P2, P4 and P5 on one shard of the new pool.
+
+| Release | Offered | Acked | Within 2 s | Median; p99 | Period | Stale | Idle; stolen cores |
+|---|---|---|---|---|---|---|---|
+| New | 3,000, a new pool | 2,990 | 95.7% | 1.38; 2.28 s | 710 ms | 15% | 3.6; 0.8 |
+| | 4,200 | 4,200 | 98.8% | 1.33; 2.04 s | 707 ms | 20% | 2.5; 0.9 |
+| | **5,000** | 4,910 | **99.5%** | 1.19; 1.92 s | 657 ms | 21% | 2.1; 0.6 |
+| | 5,800 | 5,060 | 33% | 2.43 s; unacked | 807 ms | 23% | 1.9; 0.9 |
+| | 6,600 | 5,290 | 28% | 5.54 s; unacked | 789 ms | 23% | 1.9; 0.8 |
+| 0.3.1 | 1,400, a new pool | 1,410 | 88.3% | 1.58; 2.48 s | | | 3.8; 1.0 |
+| | 1,800 | 1,810 | 99.2% | 1.24; 2.00 s | | | 3.4; 0.7 |
+| | **2,200** | 2,190 | **99.2%** | 1.33; 2.00 s | | | 3.2; 0.6 |
+| | 2,600 | 2,600 | 93.6% | 1.54; 2.48 s | | | 2.6; 0.7 |
+
+The best rows differ by a factor of 2.2, but the new pool missed 99% at both lower rates, and neither release was tried between its rows. It held 45% of its limit, against 41% in 1433. **The targets
+of 15,000 steps/s, 0.8 idle cores and a median of 0.6 s are missed.**
+
+- **The wait for updates still costs 1.6 to 2.6 cores.** At 5,800 steps/s, hosts stole 2 to 4.7 cores from six servers, and those were last in 22 of 25 rounds. The last gradient followed the median
+  member's by 170 ms, and the last update came 200 ms after that. The commit took another 170 ms, since it now waits for the optimizer states.
+- **A light round is as long as a full one,** presumably because the coordinator closes it only when its slowest member has caught up.
+
+Untried: closing a light round once most members have caught up; the early truncation on such hosts; a stale third; and sending the optimizer states to fewer members (1640).
 
 **Left.** After a partition heals, the simulation needs up to 4.6 s instead of 1.5 s until the next commit. `rounds/` grew instead of shrinking.
