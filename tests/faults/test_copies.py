@@ -17,6 +17,7 @@ def test_large_pool_acks_with_two_copies_only_after_shrink(create_deployment, ca
     for index in range(2):
         deployment.pool.kill_server(index)
         deployment.wait_for_members(range(index + 1, 5))
+    deployment.wait_until(lambda: len(deployment.read_record().holders) == 3, "the handover to three holders")
 
     deployment.kill_servers([2, 3, 4])
     for index in (3, 4):

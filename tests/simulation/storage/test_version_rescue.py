@@ -265,8 +265,12 @@ def delay_snapshots(monkeypatch, names, delay_seconds):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("has_same_holders", [False, True])
-def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(monkeypatch, has_same_holders, seed):
+@pytest.mark.parametrize(
+    ("has_same_holders", "waits_for_handover"), [(False, False), (False, True), (True, False)]
+)
+def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(
+    monkeypatch, has_same_holders, waits_for_handover, seed
+):
     simulation, slow_names = Simulation(seed, server_count=4, min_member_count=3 + has_same_holders), {"s3"}
 
     def is_last_holder_behind():
@@ -285,6 +289,8 @@ def test_first_commit_of_an_epoch_counts_no_snapshot_below_its_watermark(monkeyp
         if not has_same_holders:
             simulation.kill_process("s0")
         await simulation.wait_until(lambda: simulation.record.commit_epoch > epoch)
+        if waits_for_handover:
+            await simulation.wait_until(lambda: len(simulation.record.holders) == 3)
         await asyncio.sleep(0.2)  # For the truncation of the logs.
         assert len(simulation.record.members) == 3 + has_same_holders
         assert count_real_copies(simulation) >= 3
@@ -301,3 +307,28 @@ def test_commits_continue_while_new_holders_write_a_large_snapshot(monkeypatch, 
         delay_snapshots(monkeypatch, simulation.names, 5)
         simulation.processes["s3"].member.leave()
         assert await measure_commit_gap(simulation, 3) < 5
+
+
+def test_two_servers_commit_nothing_after_a_power_loss_during_a_handover(monkeypatch):
+    simulation = Simulation(6, server_count=5, lag_timeout_seconds=60)
+
+    @run_after_warm_up(simulation)
+    async def lose_power():
+        simulation.kill_process("s0")
+        await simulation.wait_until(lambda: len(simulation.record.holders) == 4)
+        delay_snapshots(monkeypatch, simulation.names, 5)
+        epoch = simulation.record.epoch
+        simulation.kill_process("s1")
+        await simulation.wait_until(lambda: simulation.record.commit_epoch > epoch)
+        assert (len(simulation.record.members), len(simulation.record.holders)) == (3, 4)
+        simulation.cut_power(["s2", "s3", "s4"])
+        monkeypatch.undo()
+        await asyncio.sleep(2)  # For a swap in flight.
+        step_count = simulation.record.step_count
+        for name in ("s3", "s4"):
+            simulation.start_server(name)
+        await asyncio.sleep(30)
+        assert (simulation.record.step_count, len(simulation.record.members)) == (step_count, 3)
+        assert simulation.processes["s3"].member.get_status().copy_count == 2
+        for name in ("s0", "s1", "s2"):
+            simulation.start_server(name)
