@@ -225,6 +225,7 @@ class Simulation:
         self.is_idle = False  # No device starts a step.
         self.free_bytes = {}  # By name, for disks that report little free space. Their writes still succeed.
         self.loss_rate = self.delay_rate = self.swap_delay_rate = self.non_finite_rate = 0.0
+        self.has_instant_pings = True  # Otherwise they are delayed and lost like other messages.
         self.step_seconds = 0.0  # Of new processes.
         self.token_counts = {}  # Of each step, by device key. Other devices draw from 1 to 4.
         self.has_note_keys = False  # Whether uploads have those of `derive_note_keys`.

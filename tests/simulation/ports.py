@@ -380,7 +380,8 @@ class SimulatedNetwork:
                 is_partial = len(plan.step_counts) < len(self.process.member._context.view.record.members)
                 simulation.fault_counts["plans without a member"] += is_partial
                 simulation.fault_counts["plans of a later rank"] += message.sender_rank > 0
-        if isinstance(message, Request | Reply) and PING_ID_MARKER in message.request_id:
+        is_ping = isinstance(message, Request | Reply) and PING_ID_MARKER in message.request_id
+        if is_ping and simulation.has_instant_pings:
             # A read's ping draws no random number, so it does not change what a seed schedules.
             if self.process.is_alive and (self.process.name, address) not in simulation.cut_links:
                 receiver = simulation.processes[address]

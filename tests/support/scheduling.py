@@ -63,6 +63,7 @@ class Measurements:
     busy_seconds: Counter[str] = field(default_factory=Counter)  # By server URL.
     handshake_counts: Counter[str] = field(default_factory=Counter)  # By server URL.
     refusal_counts: Counter[str] = field(default_factory=Counter)  # By cause.
+    server_refusal_counts: Counter[str] = field(default_factory=Counter)  # By server URL.
     round_step_counts: list[int] = field(default_factory=list)
     size_limited_round_count: int = 0
     refused_upload_count: int = 0
@@ -247,6 +248,7 @@ class SchedulingSimulation:
 
     def retry_step(self, device, cause, retry_seconds, refused_handler):
         self.measurements.refusal_counts[cause] += 1
+        self.measurements.server_refusal_counts[device.url] += 1
         handle_request, is_immediate = self._handle_begin, device.is_flooding
         if device.is_flooding:
             device.url = self._rng.choice(list(self.servers))

@@ -249,8 +249,8 @@ def test_steps_of_an_aborted_round_are_not_refused_for_their_wait():
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("commit_seconds", [2.0, 4.0])
-def test_overload_of_slow_rounds_is_acked_in_time_or_refused(commit_seconds, seed):
+@pytest.mark.parametrize(("commit_seconds", "max_latency_seconds"), [(2.0, ACK_TIMEOUT_SECONDS), (4.0, 10.0)])
+def test_overload_of_slow_rounds_is_acked_in_time_or_refused(commit_seconds, max_latency_seconds, seed):
     conditions = Conditions(commit_seconds=commit_seconds)
     simulation = SchedulingSimulation([200.0] * 3, conditions, seed=seed)
     simulation.warm_up_servers()
@@ -264,5 +264,5 @@ def test_overload_of_slow_rounds_is_acked_in_time_or_refused(commit_seconds, see
     result = simulation.run_for(30)
 
     assert result.timeout_count == 0
-    assert max(result.upload_latencies) < max(ACK_TIMEOUT_SECONDS, 2.5 * commit_seconds)
+    assert max(result.upload_latencies) < max_latency_seconds
     assert result.steps_per_second > 80 / commit_seconds

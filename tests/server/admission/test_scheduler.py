@@ -135,7 +135,8 @@ def test_refusals_end_with_the_overload():
     assert simulation.run_for(15).refusal_counts[RefusalCause.OVERLOADED]
     for device in devices:
         device.is_active = False
-    simulation.run_for(20)  # The last slots are due.
+    simulation.run_for(10)
+    assert not simulation.run_for(10).refusal_counts  # The last reserved steps are still late.
     result = simulation.run_for(10)
     assert not result.refusal_counts
     assert result.on_time_fraction == 1
@@ -385,6 +386,7 @@ def test_one_slow_server_makes_no_other_refuse_steps():
     simulation.servers["0"].steps_per_second /= 2
     result = simulation.run_for(12)
     assert not result.refusal_counts[RefusalCause.OVERLOADED]
+    assert result.refusal_counts.total() - result.server_refusal_counts["0"] < 50
     assert result.on_time_fraction >= 0.98
     assert simulation.run_for(10).on_time_fraction >= 0.99
 

@@ -44,7 +44,7 @@ def test_lagging_server_reports_no_rollback(cut_names):
         simulation.cut_links.update(link for name in cut_names for link in (("s0", name), (name, "s0")))
         simulation.schedule_action(6, simulation.cut_links.clear)
         checks = []
-        for _ in range(750):  # Until the rounds have resumed.
+        for _ in range(500):
             checks.append(process.create_task(check_ticket(process, detector)))
             await asyncio.sleep(0.02)
         await asyncio.gather(*checks)

@@ -220,7 +220,10 @@ def test_resumed_member_withholds_the_acks_of_a_round_that_lacks_copies(monkeypa
         await simulation.wait_until(lambda: simulation.record.lacks_copies, 30)
         simulation.cut_power(["s0"])
         process = next(process for process in others if process.attempts[0].computation)
-        steps = [step for step in process.attempts[0].computation.steps if not step.outcome.done()]
+        computations = [attempt.computation for attempt in process.attempts if attempt.computation]
+        steps = [
+            step for computation in computations for step in computation.steps if not step.outcome.done()
+        ]
         process.resume()
         await simulation.wait_until(lambda: process.replica_version == simulation.record.version, 10)
         assert steps and simulation.record.lacks_copies
