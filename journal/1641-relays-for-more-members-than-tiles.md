@@ -5,7 +5,7 @@
 | Option | Verdict |
 |---|---|
 | Slices of tiles | Rejected. Muon needs whole tiles in large rounds (0262). |
-| A helper sums the first gradients, and passes the float32 prefix on | Not built. It keeps every bit, but a prefix is as large as 8 gradients, and a chain grows with the pool. |
+| Another member sums the first gradients, and passes the float32 prefix on | Not built. It keeps every bit, but a prefix is as large as 8 gradients, and a chain grows with the pool. |
 | Groups of about 16, each with a relay for every tile (**chosen**) | A relay has 3 or 4 tiles at any pool size, and an owner one message for each group. |
 
 A relay's sum has 16 levels, which adds about a fifth to the gradients' squared rounding error. Its effect on accuracy was not measured.
