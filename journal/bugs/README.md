@@ -274,6 +274,7 @@ open when the entry was written. This index marks those that a later entry close
 - [1201 Slow rounds acked queued steps after their timeout (partly open)](1201-slow-rounds-acked-after-the-timeout.md)
 - [1202 A connection burst expels no server (not reproduced)](1202-a-connection-burst-expels-no-server.md)
 - [1409 A server that had seen over 100,000 devices was evicted](1409-many-devices-evicted-a-server.md)
+- [1683 A server without a measured speed got no steps](1683-a-server-without-a-measured-speed-got-no-steps.md)
 
 ## Devices, proxies and tools
 

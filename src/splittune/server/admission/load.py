@@ -62,6 +62,7 @@ class LoadReport(msgspec.Struct, frozen=True, kw_only=True, array_like=True, tag
     upload_count: _Count  # Cumulative.
     site_grant_counts: dict[str, _Count] = {}  # Cumulative, for rate-limited sites.
     site_used_counts: dict[str, _Quantity] = {}  # See `SiteLimiter.reconcile_usage`.
+    is_weight_assumed: bool = False  # The server has not measured its speed yet.
 
 
 class _Round(NamedTuple):

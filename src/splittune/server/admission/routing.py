@@ -137,10 +137,15 @@ class UploadRouter:
     def _update_shares(self, own_load: LoadReport, loads: Mapping[MemberInfo, LoadReport]) -> None:
         all_loads = [own_load, *loads.values()]
         total_demand = sum(load.demand for load in all_loads)
-        weight_per_demand = sum(load.weight for load in all_loads) / (total_demand or 1.0)
+        # A server with too low an assumed speed would never get the steps that correct it (journal/1683).
+        measured_weight = min(
+            (load.weight for load in all_loads if load.weight and not load.is_weight_assumed), default=0.0
+        )
+        speeds = [max(load.weight, measured_weight * load.is_weight_assumed) for load in all_loads]
+        weight_per_demand = sum(speeds) / (total_demand or 1.0)
         own_weight, *weights = (
-            min(load.weight, load.demand * weight_per_demand + _RAMP_FRACTION * load.weight)
-            for load in all_loads
+            min(speed, load.demand * weight_per_demand + _RAMP_FRACTION * speed)
+            for load, speed in zip(all_loads, speeds, strict=True)
         )
         total_weight = own_weight + sum(weights) or 1.0
         self._share = own_weight / total_weight

@@ -367,6 +367,7 @@ class StepScheduler:
         weight /= 1 + controller.standing_seconds / (_DRAIN_ROUNDS * capacity.target_round_seconds)
         return LoadReport(
             weight=0.0 if is_closed else weight,
+            is_weight_assumed=not (is_closed or capacity.tokens_per_second),
             demand=self._router.demand.get_count(now),
             queue_seconds=controller.get_queue_seconds(now),
             refused_seconds=controller.get_refused_seconds(now),
