@@ -10,7 +10,7 @@ checkpoint files and a few tensors that wrapped NumPy arrays.
 |---|---|
 | The training kernels | They pack only the back, at the current version, in the training precision. Prediction needs a pinned version, and scoring needs the front and float32. Not built. |
 | ONNX Runtime | Existing jobs have no graph of the back, and writing one needs PyTorch. Not built. |
-| A NumPy implementation of `Operations` (chosen) | About 130 lines. The data flow stays in `model/definition.py`. |
+| A NumPy implementation of `Operations` (chosen) | About 130 lines. The data flow stays in `inference/definition.py`. |
 
 All scoring uses it, so the server's held-out loss and `evaluate` are one piece of code. On 6,546 tokens of the reference
 model and one thread, it took 4.3 and 4.9 CPU seconds, and PyTorch 4.7 and 4.9. The losses were 3.727516 and 3.727523, and

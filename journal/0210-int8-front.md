@@ -28,7 +28,7 @@ device's install, so only emulated fleets would gain.
 
 ## The graph
 
-`front-int8.onnx` is a second, optional file, so released devices and other clients keep `front.onnx`. It evaluates `model.definition`
+`front-int8.onnx` is a second, optional file, so released devices and other clients keep `front.onnx`. It evaluates `inference.definition`
 through a small builder instead of PyTorch's exporter. As in 0130, each 64 inputs are rotated, weights have one scale per output and inputs one per token,
 and the minus pass is a difference on its own scale. The perturbation stays in float32.
 

@@ -20,7 +20,7 @@ LAYERS = (
     {"common"},
     {"protocol"},
     {"job"},
-    {"notes"},
+    {"notes", "inference"},
     {"device"},
     {"model"},
     {"engine"},
@@ -31,7 +31,7 @@ LAYERS = (
     {"emulation"},
     {"cli"},
 )
-BASE_INSTALL_PACKAGES = {"common", "protocol", "job", "notes", "device"}
+BASE_INSTALL_PACKAGES = {"common", "protocol", "job", "notes", "inference", "device"}
 # The only modules of those packages that need the server extra. No other module there imports them.
 SERVER_EXTRA_MODULES = {"splittune.common.certificates", "splittune.common.secrets"}
 

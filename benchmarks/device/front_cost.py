@@ -41,9 +41,9 @@ def build_backpropagation_step(job_directory: Path, token_count: int, method: st
     import torch
     from safetensors.torch import load_file
 
+    from splittune.inference.definition import run_blocks
     from splittune.job.bundle import WEIGHTS_FILE_NAME
     from splittune.job.settings import JobDirectory
-    from splittune.model.definition import run_blocks
     from splittune.model.transformer import TorchOperations, build_positions
 
     job = JobDirectory(job_directory)

@@ -24,10 +24,10 @@ from benchmarks.engine.scalar_fidelity import StepSample, train_back
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.tiles import TiledTensors
+from splittune.inference.definition import run_back
+from splittune.inference.numpy_operations import NumpyOperations, compute_softmax
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_back
 from splittune.model.job_weights import load_base_weights
-from splittune.model.numpy_operations import NumpyOperations, compute_softmax
 from splittune.model.transformer import Weights
 from splittune.protocol.activations import SUPPORTED_ENCODINGS, encode_passes
 from splittune.protocol.messages import Encoding, StepPayload

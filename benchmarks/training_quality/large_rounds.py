@@ -19,8 +19,8 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.evaluation.prefix_operations import PrefixOperations
+from splittune.inference.definition import run_blocks
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import group_segments, load_tokenizer
 from splittune.model.weight_arrays import WeightArrays, load_base_arrays, load_front_arrays

@@ -12,8 +12,8 @@ import torch
 from tokenizers import Tokenizer
 
 from splittune.device.replay.front import replay_front
+from splittune.inference.definition import run_blocks
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_front_weights
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.notes.reader import read_notes

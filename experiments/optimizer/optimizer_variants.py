@@ -19,9 +19,9 @@ from torch.nn import functional
 
 from splittune.evaluation.corpus import read_corpus, split_validation_notes
 from splittune.evaluation.full_training import FullTraining, FullTrainingSettings, _repeat_shuffled
+from splittune.inference.definition import run_back, run_blocks
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import MatrixOptimizer
-from splittune.model.definition import run_back, run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, group_segments, load_tokenizer
 from splittune.model.transformer import _GroupedOperations

@@ -23,8 +23,8 @@ from splittune.device import FrontRuntime
 from splittune.device.passes.packer import PackedStep
 from splittune.device.replay.directions import generate_signs
 from splittune.device.replay.front import replay_front
+from splittune.inference.definition import run_back
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_back
 from splittune.model.job_weights import convert_to_tensors, load_base_weights
 from splittune.protocol.activations import encode_passes
 from splittune.protocol.messages import Encoding

@@ -29,8 +29,8 @@ import torch
 from torch.nn import functional
 
 from splittune.device.replay.directions import generate_signs
+from splittune.inference.definition import run_back
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_back
 from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation import front_graph
 from splittune.model.transformer import build_positions

@@ -29,9 +29,9 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels.products.precision import LAYER_KINDS, Product, ProductTypes
+from splittune.inference.definition import run_back, run_blocks
 from splittune.job.settings import JobDirectory
 from splittune.job.training_settings import TensorEncoding
-from splittune.model.definition import run_back, run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.scoring import NoteScorer, group_segments, load_tokenizer
 from splittune.model.transformer import TorchOperations, build_positions

@@ -17,8 +17,8 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.inference.definition import run_back
 from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.definition import run_back
 from splittune.model.transformer import TorchOperations, Weights, build_positions
 from splittune.protocol.messages import StepPayload
 

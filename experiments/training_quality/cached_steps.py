@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from splittune.model.definition import run_blocks
-from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
+from splittune.inference.definition import run_blocks
+from splittune.inference.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.model.scoring import group_segments, load_tokenizer
 from splittune.model.weight_arrays import load_front_arrays
 from splittune.protocol.messages import StepPayload

@@ -17,10 +17,10 @@ from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.evaluation.corpus import read_corpus
+from splittune.inference.definition import run_blocks
+from splittune.inference.numpy_operations import NumpyOperations
 from splittune.job.settings import JobDirectory, apply_overrides
-from splittune.model.definition import run_blocks
 from splittune.model.generation import sample_notes
-from splittune.model.numpy_operations import NumpyOperations
 from splittune.model.scoring import NoteScorer, Score, group_segments, load_tokenizer, score_tokens
 from splittune.model.weight_arrays import load_base_arrays
 from splittune.protocol.messages import StepPayload

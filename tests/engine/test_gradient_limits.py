@@ -10,8 +10,8 @@ import torch
 
 from splittune.engine import gradient_limits
 from splittune.engine.engine import Engine
+from splittune.inference.definition import run_blocks
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
-from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, build_positions
 from splittune.protocol.messages import StepPayload
 from tests.promise_audit.transformer import apply_attention

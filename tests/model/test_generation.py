@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
+from splittune.inference.definition import run_back
+from splittune.inference.numpy_operations import NumpyOperations
 from splittune.model import generation
-from splittune.model.definition import run_back
-from splittune.model.numpy_operations import NumpyOperations
 from splittune.model.weight_arrays import load_base_arrays
 from tests.support.jobs import copy_tiny_job
 

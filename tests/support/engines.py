@@ -20,9 +20,9 @@ from splittune.engine.kernels.codegen.matrices import Arena, view_array
 from splittune.engine.kernels.updates.encodings import encode_rows
 from splittune.engine.kernels.updates.low_rank import get_factors_size
 from splittune.engine.tiles import TiledTensors
+from splittune.inference.definition import run_back
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding
-from splittune.model.definition import run_back
 from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import TorchOperations, Weights, build_positions
 from splittune.protocol.activations import DEFAULT_ENCODING, decode_passes, encode_passes

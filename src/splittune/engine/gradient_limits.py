@@ -3,9 +3,9 @@
 import numpy as np
 import numpy.typing as npt
 
+from splittune.inference.definition import run_blocks
+from splittune.inference.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.job.architecture import Architecture
-from splittune.model.definition import run_blocks
-from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import StepPayload
 

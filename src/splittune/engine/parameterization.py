@@ -16,10 +16,10 @@ from splittune.engine.kernels.program import frozen_weights
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.tiles import load_tensor, split_range
 from splittune.engine.workers import WorkerPool
+from splittune.inference.numpy_operations import Array as FloatArray
+from splittune.inference.numpy_operations import NumpyOperations
 from splittune.job.adapters import DOWN_SUFFIX, UP_SUFFIX
 from splittune.job.architecture import WeightShapes
-from splittune.model.numpy_operations import Array as FloatArray
-from splittune.model.numpy_operations import NumpyOperations
 from splittune.model.weight_arrays import WeightArrays, WeightSource
 
 Array = npt.NDArray[np.float32]

@@ -6,10 +6,10 @@ With one BLAS thread, on one CPU type, the results are a pure function of the we
 import numpy as np
 
 from splittune.device.passes.packer import TokenIds
+from splittune.inference.definition import run_back, run_blocks
+from splittune.inference.numpy_operations import Array, NumpyOperations, compute_softmax
 from splittune.job.architecture import Architecture
 from splittune.job.settings import JobSettings
-from splittune.model.definition import run_back, run_blocks
-from splittune.model.numpy_operations import Array, NumpyOperations, compute_softmax
 from splittune.model.scoring import group_segments
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes

@@ -14,11 +14,11 @@ import numpy.typing as npt
 from splittune.common.errors import InvalidInputError
 from splittune.common.machine import count_usable_cores
 from splittune.device.passes.packer import NoteTokenizer, TokenIds
+from splittune.inference.definition import run_back
+from splittune.inference.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import TOKENIZER_FILE_NAME, load_manifest
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_back
-from splittune.model.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.model.weight_arrays import WeightSource, load_base_arrays
 
 # One row per note: summed loss, correctly predicted labels, labels.

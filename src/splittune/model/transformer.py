@@ -1,4 +1,4 @@
-"""Evaluates `model.definition` in PyTorch, for automatic differentiation and for export."""
+"""Evaluates `inference.definition` in PyTorch, for automatic differentiation and for export."""
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property, partial
@@ -9,8 +9,8 @@ from torch import Tensor
 from torch.nn import functional
 
 from splittune.device.passes.packer import TokenIds
+from splittune.inference.definition import run_back
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
-from splittune.model.definition import run_back
 from splittune.model.scoring import group_segments
 
 _ATTENTION_TOKEN_COUNT = 128

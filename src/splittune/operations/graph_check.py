@@ -7,11 +7,11 @@ import numpy as np
 from splittune.common.checked_file import CheckedFile, DamagedFileError
 from splittune.device.replay.directions import Float32Array, generate_signs
 from splittune.device.runtime import Graph, GraphInputs
+from splittune.inference.definition import run_blocks
+from splittune.inference.numpy_operations import NumpyOperations
 from splittune.job import bundle
 from splittune.job.checksums import REMEDY, has_checksums
 from splittune.job.settings import JobDirectory
-from splittune.model.definition import run_blocks
-from splittune.model.numpy_operations import NumpyOperations
 from splittune.model.weight_arrays import FrontLoader, WeightArrays
 
 _NOTE_LENGTHS = (48, 8)

@@ -6,7 +6,7 @@ import onnxruntime
 import pytest
 import torch
 
-from splittune.model.definition import run_blocks
+from splittune.inference.definition import run_blocks
 from splittune.model.families import convert_to_canonical, read_architecture
 from splittune.model.preparation.front_graph import export_front_graph
 from splittune.model.transformer import TorchOperations, build_positions

@@ -11,9 +11,9 @@ from tokenizers import Tokenizer
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import SecretsDirectory
 from splittune.device.replay.front import replay_front
+from splittune.inference.definition import run_blocks
 from splittune.job.settings import JobDirectory, apply_overrides
 from splittune.job.training_settings import TrainingSettings
-from splittune.model.definition import run_blocks
 from splittune.model.job_weights import load_base_weights
 from splittune.model.preparation import prepare
 from splittune.model.preparation.device_cost import estimate_device_cost

@@ -11,7 +11,7 @@ import safetensors.torch
 import torch
 
 from splittune.cli.main import main
-from splittune.model.definition import run_back
+from splittune.inference.definition import run_back
 from splittune.model.preparation.export_source import read_export_source
 from splittune.model.transformer import TorchOperations
 from splittune.operations.client import OperatorClient, OperatorRejectedError

@@ -11,9 +11,9 @@ from typing import NamedTuple, Self
 from splittune.common.linux import maximize_oom_score
 from splittune.engine.background_process import BackgroundProcess
 from splittune.engine.rehearsal.teacher_files import verify_teacher_file
+from splittune.inference.numpy_operations import limit_blas_threads
 from splittune.job.settings import JobDirectory
 from splittune.model.generation import generate_steps
-from splittune.model.numpy_operations import limit_blas_threads
 from splittune.model.tensor_files import map_tensors
 from splittune.model.weight_arrays import FrontLoader, WeightSource
 from splittune.protocol.messages import StepPayload

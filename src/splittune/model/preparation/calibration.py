@@ -2,8 +2,8 @@
 
 import torch
 
+from splittune.inference.definition import run_blocks
 from splittune.job.architecture import Architecture
-from splittune.model.definition import run_blocks
 from splittune.model.families import UnsupportedModelError
 from splittune.model.transformer import TorchOperations, Weights, build_positions
 

@@ -7,9 +7,9 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from splittune.inference.definition import run_blocks
 from splittune.job import bundle
 from splittune.job.architecture import Architecture
-from splittune.model.definition import run_blocks
 from splittune.model.transformer import TorchOperations, Weights
 
 _OPSET_VERSION = 20  # The first with a Gelu operator.

@@ -12,10 +12,10 @@ from splittune.common.checked_file import DamagedFileError
 from splittune.common.concurrency import run_until_first
 from splittune.engine.parameterization import FrozenMatrices
 from splittune.engine.weight_store import MAX_DEFERRED_VERSION_COUNT
+from splittune.inference.definition import run_back
+from splittune.inference.numpy_operations import limit_blas_threads
 from splittune.job.settings import JobSettings
 from splittune.model.checkpoint_files import CheckpointFile, open_checkpoint
-from splittune.model.definition import run_back
-from splittune.model.numpy_operations import limit_blas_threads
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import Prediction, RefusalCause, RejectionCause, WeightKind
 from splittune.replication.interface import PoolUnavailableError

@@ -24,8 +24,8 @@ _PACKAGE_DIRECTORY = Path(__file__).parents[3]
 _IMPORTED_MODULES = (
     "job/adapters",
     "job/architecture",
-    "model/definition",
-    "model/numpy_operations",
+    "inference/definition",
+    "inference/numpy_operations",
     "protocol/activations",
 )
 _SOURCES = b"".join(

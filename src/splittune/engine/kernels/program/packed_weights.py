@@ -20,9 +20,9 @@ from splittune.engine.kernels.products.precision import ProductTypes
 from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.instructions import ABSENT, Operand
 from splittune.engine.kernels.program.interpreter import Region
+from splittune.inference.numpy_operations import compute_rotation
 from splittune.job.adapters import UP_SUFFIX, get_factor_names, get_trained_shapes
 from splittune.job.architecture import Architecture, WeightShapes
-from splittune.model.numpy_operations import compute_rotation
 
 
 class BlockLocation(NamedTuple):

@@ -1,4 +1,4 @@
-"""Derives the kernels' forward and backward instructions from the definition in `model.definition`."""
+"""Derives the kernels' forward and backward instructions from the definition in `inference.definition`."""
 
 import itertools
 from collections.abc import Callable
@@ -19,7 +19,7 @@ from splittune.engine.kernels.program.instructions import (
 )
 from splittune.engine.kernels.program.interpreter import OPERAND_DTYPE, Code, Opcode, Region
 from splittune.engine.kernels.program.packed_weights import PackedWeights
-from splittune.model.definition import run_back
+from splittune.inference.definition import run_back
 
 # A stage ends between two residual branches, after this many weights. Stages cannot be interrupted, and a
 # stage starts only when all weights that it reads have arrived.

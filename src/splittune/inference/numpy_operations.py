@@ -1,8 +1,8 @@
-"""Evaluates `model.definition` in NumPy, for inference in processes that have no PyTorch."""
+"""Evaluates `inference.definition` in NumPy, for inference in processes that have no PyTorch."""
 
 import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,6 @@ from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 from splittune.job.adapters import get_factor_names
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.bundle import decode_embedding
-from splittune.model.weight_arrays import WeightSource
 
 Array = npt.NDArray[np.floating[Any]]
 
@@ -52,7 +51,7 @@ class NumpyOperations:
     """Operations on notes of note_lengths tokens, in the dtype of their inputs. weights may have adapters."""
 
     def __init__(
-        self, architecture: Architecture, weights: WeightSource, note_lengths: Sequence[int]
+        self, architecture: Architecture, weights: Mapping[str, npt.ArrayLike], note_lengths: Sequence[int]
     ) -> None:
         self.architecture = architecture
         self.positions = np.concatenate([np.arange(length) for length in note_lengths])

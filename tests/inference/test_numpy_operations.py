@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 import torch
 
-from splittune.model.definition import run_back
-from splittune.model.numpy_operations import NumpyOperations
+from splittune.inference.definition import run_back
+from splittune.inference.numpy_operations import NumpyOperations
 from splittune.model.transformer import TorchOperations, build_positions, run_model
 from tests.support.engines import ARCHITECTURES, generate_weights
 

@@ -1,0 +1,1 @@
+"""The definition of the transformer, and the decoding that devices and servers share. Needs only NumPy."""
