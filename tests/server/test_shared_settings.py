@@ -31,7 +31,7 @@ def test_timeouts_may_change_after_the_first_start_but_replicated_settings_may_n
     settings = copy_tiny_job(tmp_path / "job").load_settings()
     asyncio.run(check_overrides())
     asyncio.run(check_overrides(pool={"peer_timeout_seconds": 9.0}))
-    with pytest.raises(PoolMismatchError, match=r"training.token_budget=12345.*splittune extend"):
+    with pytest.raises(PoolMismatchError, match=r"training.token_budget=12345.*splittune set"):
         asyncio.run(check_overrides(training={"token_budget": 12_345}))
     with pytest.raises(PoolMismatchError, match="max_staleness_versions=3,"):
         asyncio.run(check_overrides(pool={"max_staleness_versions": 3}))

@@ -88,8 +88,11 @@ def format_pool_status(status: PoolStatus) -> str:
     }
     if status.token_count is None:
         summary |= dict.fromkeys(["First pass", "Pinned", "Checkpoints"], "-")
+    changes = [
+        ("Setting", f"{c.name}={c.value} since version {c.version:,}") for c in status.changed_settings
+    ]
     sections = [
-        format_table(list(summary.items())),
+        format_table([*summary.items(), *changes]),
         format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),
         format_table([_SITE_COLUMNS, *map(_format_site, status.sites)]) if status.sites else "",
         format_table([_QUALITY_COLUMNS, *map(_format_quality, status.sites)]) if status.sites else "",

@@ -2,6 +2,8 @@
 
 import argparse
 import math
+import re
+import tomllib
 
 from splittune.protocol.messages import WeightKind
 
@@ -32,6 +34,17 @@ def parse_duration(text: str) -> float:
     if not 0 <= _parse_float(text) < math.inf:
         raise argparse.ArgumentTypeError(f"{text!r} must be a non-negative number")
     return float(text)
+
+
+def parse_assignment(text: str) -> tuple[str, object]:
+    """Parse a setting's full name and its TOML value."""
+    match = re.fullmatch(r"([\w.]+)=(.+)", text)
+    if match is None:
+        raise argparse.ArgumentTypeError(f"{text!r} must have the form SECTION.NAME=VALUE")
+    try:
+        return match[1], tomllib.loads(f"value = {match[2]}")["value"]
+    except tomllib.TOMLDecodeError:
+        return match[1], match[2]  # A string needs no quotes.
 
 
 def _parse_float(text: str) -> float:

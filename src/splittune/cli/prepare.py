@@ -3,12 +3,11 @@
 import argparse
 import json
 import re
-import tomllib
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
-from splittune.cli._values import parse_count
+from splittune.cli._values import parse_assignment, parse_count
 from splittune.common.errors import InvalidInputError
 from splittune.job.adapters import MIN_ADAPTER_BACK_SIZE, RECOMMENDED_ADAPTER_RANK
 
@@ -134,13 +133,11 @@ def _parse_size_bytes(text: str) -> int:
 
 
 def _parse_assignment(text: str) -> tuple[str, str, object]:
-    match = re.fullmatch(r"(\w+)\.(\w+)=(.+)", text)
-    if match is None:
+    full_name, value = parse_assignment(text)
+    section, _, name = full_name.partition(".")
+    if not name:
         raise argparse.ArgumentTypeError(f"{text!r} must have the form SECTION.NAME=VALUE")
-    try:
-        return match[1], match[2], tomllib.loads(f"value = {match[3]}")["value"]
-    except tomllib.TOMLDecodeError:
-        return match[1], match[2], match[3]  # A string needs no quotes.
+    return section, name, value
 
 
 def _collect_overrides(arguments: argparse.Namespace) -> dict[str, Any]:

@@ -28,6 +28,7 @@ from splittune.engine.tiles import build_tiles
 from splittune.engine.weight_store import WeightStore
 from splittune.engine.workers import WorkerPool
 from splittune.job.adapters import UP_SUFFIX
+from splittune.job.live_settings import apply_live_values
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import Schedule
 from splittune.model.weight_arrays import WeightArrays, WeightSource
@@ -139,20 +140,21 @@ class Engine:
     ) -> Buffer:
         """Return the update that follows last_update. Does not use the store."""
         tile, settings = self.tiles[tile_index], self.settings
+        training = apply_live_values(settings.training, progress.setting_values)
         update, state = compute_update(
             tile.kind,
             tile.shape,
             gradients,
             view_update(last_update, tile.shape).state,
             progress,
-            settings.training,
+            training,
             settings.product_types.muon,
             tile.key_rows,
             tile.key_columns,
             is_large_back=self._is_large_back,
         )
-        average_weight = compute_average_weight(progress, settings.training)
-        decay_fraction = compute_decay_fraction(progress, settings.training)
+        average_weight = compute_average_weight(progress, training)
+        decay_fraction = compute_decay_fraction(progress, training)
         return build_update(update, average_weight, decay_fraction, state)
 
     def apply_updates(self, updates: Mapping[int, Buffer]) -> None:

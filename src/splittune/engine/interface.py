@@ -14,6 +14,7 @@ from splittune.common.buffers import Buffer
 from splittune.common.errors import SplittuneError
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.messages import StepPayload
+from splittune.protocol.steering import SettingValues
 
 MAX_STAGED_VERSION_COUNT = 4
 TOKENS_PER_STALE_TOKEN = 3  # At least, in each call of `Trainer.compute_steps`.
@@ -27,6 +28,7 @@ class RoundProgress(msgspec.Struct, frozen=True, kw_only=True):
     token_budget: int
     update_count: int  # Earlier rounds that contained at least one step.
     device_diversity: float = 1.0  # See `progress.compute_device_diversity`.
+    setting_values: SettingValues = {}  # They replace the job's; see `job.live_settings`.
 
 
 class StepScore(msgspec.Struct, frozen=True):

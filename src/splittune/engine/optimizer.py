@@ -114,6 +114,7 @@ def compute_update(
     )
 
     moment_count = int(momentum > 0) if uses_muon else 2
+    state = state if moment_count else b""  # An operator may have just set the momentum to 0.
     large_round_tokens = _LARGE_BACK_ROUND_TOKENS if is_large_back else _LARGE_ROUND_TOKENS
     update_type, state_type = _select_element_types(
         shape, settings, uses_muon=uses_muon, is_large_round=progress.round_token_count >= large_round_tokens

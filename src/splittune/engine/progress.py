@@ -6,6 +6,7 @@ from typing import Protocol
 
 from splittune.engine.interface import RoundProgress
 from splittune.job.training_settings import Schedule
+from splittune.protocol.steering import SettingValues
 
 _MAX_WINDOW_STEPS = 32
 
@@ -48,6 +49,7 @@ def build_round_progress(
     token_budget: int,
     round_token_count: int,
     previous_step_numbers: Sequence[int],
+    setting_values: SettingValues | None = None,
 ) -> RoundProgress:
     """previous_step_numbers has, for each step of the round, its device's preceding step, or 0 for none."""
     diversity = 1.0
@@ -59,6 +61,7 @@ def build_round_progress(
         token_budget=token_budget,
         update_count=totals.update_count,
         device_diversity=diversity,
+        setting_values=setting_values or {},
     )
 
 

@@ -1,4 +1,4 @@
-"""The ranges of a new job's settings. They are narrower than those that a stored job may have."""
+"""The ranges of newly chosen settings. They are narrower than those that a stored job may have."""
 
 import math
 
@@ -52,15 +52,19 @@ SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
 }
 
 
+def check_setting_limit(section_name: str, name: str, value: float) -> None:
+    """Raise InvalidInputError if value is outside SETTING_LIMITS."""
+    minimum, maximum = SETTING_LIMITS[section_name].get(name, (-math.inf, math.inf))
+    if not minimum <= value <= maximum:
+        raise InvalidInputError(f"{section_name}.{name}={value} must be between {minimum} and {maximum}")
+
+
 def check_setting_limits(settings: TunableSettings) -> None:
     """Raise InvalidInputError for a value outside SETTING_LIMITS, or for updates that would ruin a front."""
     for section_name, limits in SETTING_LIMITS.items():
-        for name, (minimum, maximum) in limits.items():
-            value = getattr(getattr(settings, section_name), name)
-            if value is not UNSET and not minimum <= value <= maximum:
-                raise InvalidInputError(
-                    f"{section_name}.{name}={value} must be between {minimum} and {maximum} in a new job"
-                )
+        for name in limits:
+            if (value := getattr(getattr(settings, section_name), name)) is not UNSET:
+                check_setting_limit(section_name, name, value)
     device = settings.device
     max_update = min(_MAX_FRONT_UPDATE, _MAX_FRONT_DISTANCE / math.sqrt(device.decay_start_steps))
     max_step_ratio = max_update / device.epsilon

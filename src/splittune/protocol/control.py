@@ -7,6 +7,7 @@ however late it arrives, and a client may retry a command whose outcome is unkno
 
 import math
 from collections.abc import Set
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ from splittune.protocol.checkpoint_catalog import (
 )
 from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.messages import WeightKind
+from splittune.protocol.steering import TOKEN_BUDGET_NAME, SettingValues
 
 # Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
 REVOCATION_BATCH_SIZE = 10_000
@@ -40,7 +42,13 @@ class SetPaused(_Command, frozen=True, tag="set_paused"):
 
 
 class SetTokenBudget(_Command, frozen=True, tag="set_token_budget"):
+    """An operator's request, which a server commits as `SetSettings`. Logs before 0.4.0 contain it."""
+
     token_budget: int
+
+
+class SetSettings(_Command, frozen=True, tag="set_settings"):
+    values: dict[str, Any]  # `SettingValues`, once a server has validated them; see `job.live_settings`.
 
 
 class SetRevoked(_Command, frozen=True, tag="set_revoked"):
@@ -117,6 +125,7 @@ CatalogCommand = (
 ControlCommand = (
     SetPaused
     | SetTokenBudget
+    | SetSettings
     | SetRevoked
     | SetSiteLimit
     | SetAccessConfirmed
@@ -142,6 +151,11 @@ class JobControl(msgspec.Struct, frozen=True, kw_only=True):
     rollback_evidence: str = ""  # Proves a rollback that no operator has confirmed yet.
     # Unset, and thus absent from the ledger's digest, until the first `CatalogCommand`. See `get_catalog`.
     checkpoint_catalog: CheckpointCatalog | msgspec.UnsetType = msgspec.UNSET
+    setting_values: SettingValues | msgspec.UnsetType = msgspec.UNSET  # Likewise, until a `SetSettings`.
+
+    def get_setting_values(self) -> SettingValues:
+        """Return the values that replace those of job.toml."""
+        return self.setting_values or {}
 
 
 def get_catalog(control: JobControl) -> CheckpointCatalog:
@@ -186,6 +200,9 @@ def apply_command(control: JobControl, command: ControlCommand, version: int) ->
     if isinstance(command, SetRevoked):
         pairs = zip(command.device_ids, get_value_keys(command), strict=True)
         command = replace(command, device_ids=[device_id for device_id, key in pairs if key in keys])
+    elif isinstance(command, SetSettings):
+        items = zip(command.values.items(), get_value_keys(command), strict=True)
+        command = replace(command, values=dict(item for item, key in items if key in keys))
     control = _set_values(normalize_control(control), command)
     return replace(control, command_versions=command_versions | dict.fromkeys(sorted(keys), version))
 
@@ -245,6 +262,9 @@ def get_value_keys(command: ControlCommand) -> list[str]:
             return [f"device:{device_id}" for device_id in device_ids]
         case SetSiteLimit(site):
             return [f"site:{site}"]
+        case SetSettings(values):
+            [budget_key] = get_value_keys(SetTokenBudget(0))
+            return [budget_key if name == TOKEN_BUDGET_NAME else f"setting:{name}" for name in values]
         case PinCheckpoint():
             return get_value_keys(SetPinnedCheckpoint(None))
         case NameCheckpoint(version) | DeleteCheckpoint(version):
@@ -261,6 +281,10 @@ def _set_values(control: JobControl, command: ControlCommand) -> JobControl:
             return replace(control, is_paused=is_paused)
         case SetTokenBudget(token_budget):
             return replace(control, token_budget=token_budget)
+        case SetSettings(values):
+            token_budget = values.get(TOKEN_BUDGET_NAME, control.token_budget)
+            values = dict(sorted((control.get_setting_values() | values).items()))
+            return replace(control, token_budget=token_budget, setting_values=values)
         case SetRevoked(device_ids, is_revoked):
             combine = frozenset.union if is_revoked else frozenset.difference
             return replace(

@@ -16,7 +16,7 @@
 | `GET /history-holders`                      | `HistoryHolders`                                     |
 | `GET /access-rules`                         | `AccessRules`, linearizable                          |
 | `GET /job-checksums`                        | the SHA-256 of the files that checksums.json covers  |
-| `GET /fixed-settings`                       | the settings that are fixed for the pool, by name    |
+| `GET /fixed-settings`                       | the values that every job.toml must have, by name    |
 | `GET /state`                                | the stream of `replication.state_export`, linearizable    |
 | `POST /commands` with a `Command`           | `PoolVersion` once the command has committed         |
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
@@ -46,6 +46,7 @@ import msgspec
 
 from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.messages import Ack
+from splittune.protocol.steering import SettingChange
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
@@ -76,6 +77,7 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
+    setting_changes: tuple[SettingChange, ...] = ()  # By ascending version.
     # Changes with each restore and each recovery. Checkpoint files from before release 0.3.1 lack it.
     history_id: str = ""
     timeline: int = 0  # See `Position`. Checkpoint files from before release 0.4.0 lack it.

@@ -113,6 +113,7 @@ class PoolReader:
             token_count=ledger.token_count,
             budget_changes=list(ledger.budget_changes),
             arithmetic_history=ledger.arithmetic_history,
+            setting_changes=ledger.setting_changes,
             history_id=self._member.lineage_id,
             timeline=ledger.control.timeline,
         )

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from splittune.job.live_settings import LIVE_NAMES
 from splittune.job.pool_settings import migrate_pool_section
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import Schedule
@@ -65,7 +66,7 @@ def compare_shared_values(values: dict[str, Any], expected_values: dict[str, Any
         expected_values = expected_values | {"pool.precision": section["precision"]}
     for name, value in values.items():
         if value != (expected := expected_values.get(name, value)):
-            remedy = "use `splittune extend`" if name == "training.token_budget" else "prepare a new job"
+            remedy = "use `splittune set`" if name in LIVE_NAMES else "prepare a new job"
             raise PoolMismatchError(
                 f"job.toml gives {name}={value}, but the pool started with {expected}; set it to that, "
                 f"and {remedy} to change it"

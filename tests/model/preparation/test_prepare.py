@@ -25,6 +25,7 @@ from splittune.model.transformer import TorchOperations, build_positions, run_mo
 from splittune.protocol.access import AccessRules, read_access_rules, write_access_rules
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
+from splittune.protocol.steering import SettingChange
 from tests.support.jobs import copy_tiny_job
 from tests.support.models import FAMILY_OPTIONS, SAMPLE_NOTES, build_model, build_tokenizer, save_model
 
@@ -311,11 +312,16 @@ def test_setting_that_cannot_train_is_refused(tmp_path, model_directory, section
         prepare_job(PrepareOptions(model=model_directory, overrides={section: {name: value}}), tmp_path)
 
 
-def test_successor_inherits_an_extended_budget(tmp_path):
+def test_successor_inherits_an_extended_budget_and_changed_settings(tmp_path):
     first = copy_tiny_job(tmp_path / "a", training={"token_budget": 5000})
     job_id = first.load_settings().job_id
     version = PoolVersion(
-        job_id=job_id, version=9, step_count=9, token_count=6000, budget_changes=[(0, 5000), (7, 8000)]
+        job_id=job_id,
+        version=9,
+        step_count=9,
+        token_count=6000,
+        budget_changes=[(0, 5000), (7, 8000)],
+        setting_changes=(SettingChange(8, "training.momentum", 0.5),),
     )
     source = ExportSource.from_version(version, WeightKind.AVERAGE)
     write_model(first, load_file(first.back_weights_path), tmp_path / "model", source=source)
@@ -323,4 +329,5 @@ def test_successor_inherits_an_extended_budget(tmp_path):
         model=str(tmp_path / "model"), previous_job=first, access_rules=AccessRules(source_job_id=job_id)
     )
 
-    assert prepare_job(options, tmp_path / "b").load_settings().training.token_budget == 8000
+    training = prepare_job(options, tmp_path / "b").load_settings().training
+    assert (training.token_budget, training.momentum) == (8000, 0.5)

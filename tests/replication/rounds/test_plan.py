@@ -2,7 +2,7 @@ import msgspec
 import pytest
 
 from splittune.engine.interface import StepScore
-from splittune.protocol.control import SetPaused
+from splittune.protocol.control import SetPaused, SetSettings
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash
 from splittune.protocol.messages import RejectionCause, StepPayload
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS
@@ -66,6 +66,17 @@ def test_duplicate_stale_and_out_of_order_steps_are_dropped():
         [AdmissionResult.ADMITTED, AdmissionResult.DUPLICATE],
         [AdmissionResult.OUT_OF_ORDER],
     ]
+
+
+def test_changed_settings_apply_to_the_next_round():
+    ledger, values = Ledger("job", 1000), {"training.min_round_count": 1000}
+    commit_round(ledger, commands=[SetSettings(values)])
+    selection = StepSelection(2, ledger, SETTINGS)
+
+    results = admit_steps(selection, {0: [create_step(1), create_step(2)]})
+
+    assert results == [[AdmissionResult.ADMITTED, AdmissionResult.DEFERRED]]
+    assert selection.close({0: 1}, []).setting_values == values
 
 
 def test_full_round_defers_steps_of_every_member_equally():

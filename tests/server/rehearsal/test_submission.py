@@ -22,12 +22,13 @@ from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.engine.rehearsal.teacher import StepOrigin
 from splittune.job.pool_settings import PoolSettings
 from splittune.job.server_cost import estimate_server_cost
+from splittune.job.settings import apply_overrides
 from splittune.job.training_settings import TrainingSettings
 from splittune.model.generation import estimate_generation_bytes
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
-from splittune.protocol.control import SetRevoked, SetSiteLimit
+from splittune.protocol.control import SetRevoked, SetSettings, SetSiteLimit
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
@@ -232,11 +233,22 @@ def server(monkeypatch, tmp_path, caplog):
         ([SetSiteLimit(REHEARSAL_SITE, 0)], 3.0, 0.3, 0),
         ([SetSiteLimit(REHEARSAL_SITE, 0.001)], 3.0, 0.3, 2),
         ([], 3.0, 1.0, 64),
+        ([SetSettings({"training.rehearsal_ratio": 0.0})], 3.0, 0.3, 0),
     ],
-    ids=["absent", "limited", "paused", "revoked", "outlying", "all-paused", "all-limited", "peak"],
+    ids=["absent", "limited", "paused", "revoked", "outlying", "all-paused", "all-limited", "peak", "off"],
 )
 def test_rehearsal_follows_operator_commands_and_load(server, commands, day_loss, round_fill, expected_count):
     assert len(server.run_process(40, commands, day_loss, round_fill)) == expected_count
+
+
+def test_operator_can_start_rehearsal_in_a_job_without_it(server):
+    server.settings = apply_overrides(server.settings, {"training": {"rehearsal_ratio": 0}})
+
+    assert server.run_process() == []
+    server.updates.append(
+        msgspec.msgpack.encode(LedgerUpdate(b"", [SetSettings({"training.rehearsal_ratio": 0.35})]))
+    )
+    assert len(server.run_process()) == 64
 
 
 @pytest.mark.parametrize(("memory_bytes", "disk_bytes"), [(0, 10**12), (10**12, 0)])

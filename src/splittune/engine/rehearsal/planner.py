@@ -38,7 +38,7 @@ class SiteShares:
     def __init__(self, average_window_tokens: int) -> None:
         self.absent_shares: dict[str, float] = {}  # Of all tokens, by absent site.
         self.window_tokens = float(_MIN_WINDOW_TOKENS)
-        self._max_window_tokens = _MAX_WINDOW_FRACTION * average_window_tokens
+        self.average_window_tokens = average_window_tokens
         self.token_counts: dict[str, int] = {}
         self._recent_shares: dict[str, float] = {}
 
@@ -60,9 +60,8 @@ class SiteShares:
         self.absent_shares, self.token_counts = previous_shares, dict(site_token_counts)
         if not new_count:
             return 0
-        self.window_tokens = max(
-            _MIN_WINDOW_TOKENS, min(_WINDOW_FRACTION * total_count, self._max_window_tokens)
-        )
+        max_window_tokens = _MAX_WINDOW_FRACTION * self.average_window_tokens
+        self.window_tokens = max(_MIN_WINDOW_TOKENS, min(_WINDOW_FRACTION * total_count, max_window_tokens))
         recent_shares, self._recent_shares, self.absent_shares = self._recent_shares, {}, {}
         included_total = math.fsum(recent_shares.get(site, 0) for site in counts)
         scale = math.fsum(recent_shares.values()) / included_total if included_total else 0
@@ -115,7 +114,6 @@ class Rehearsal:
         self._overdue_token_count = 0.0
         self._front = front
         self._settings = settings
-        self._max_ratio = settings.get_rehearsal_ratio()
         self._rng = rng
         self._shares = SiteShares(settings.average_window_tokens)
         self._teachers: dict[Teacher, set[str]] = {}  # With the absent sites for which each generates.
@@ -126,7 +124,7 @@ class Rehearsal:
         """Whether the caller should pass the averaged weights to add_teacher, before they forget."""
         sites = self._find_uncovered_sites()
         return (
-            self._max_ratio > 0
+            self._settings.get_rehearsal_ratio() > 0
             and self._sum_shares(sites) >= _MIN_TEACHER_SHARE
             and sum(self._shares.token_counts[site] for site in sites) >= _MIN_TEACHER_TOKENS
         )
@@ -143,6 +141,10 @@ class Rehearsal:
     def close(self) -> None:
         for teacher in list(self._teachers):
             self._remove_teacher(teacher)
+
+    def update_settings(self, settings: TrainingSettings) -> None:
+        """They apply from the next update_counts."""
+        self._settings, self._shares.average_window_tokens = settings, settings.average_window_tokens
 
     def update_counts(
         self,
@@ -168,7 +170,8 @@ class Rehearsal:
             if sites := self._find_uncovered_sites():
                 self._teachers[teacher] |= self._shares.select_absent_since(sites, counts)
         share = sum(map(self._sum_shares, self._teachers.values()))
-        self.token_ratio = min(share / (1 - share) if share < 1 else math.inf, self._max_ratio)
+        max_ratio = self._settings.get_rehearsal_ratio()
+        self.token_ratio = min(share / (1 - share) if share < 1 else math.inf, max_ratio)
         ratio = self.token_ratio / member_count
         window_tokens = get_average_window_tokens(sum(site_token_counts.values()), self._settings)
         self._overdue_token_count = ratio * max(_MIN_WINDOW_TOKENS, _OVERDUE_WINDOW_FRACTION * window_tokens)

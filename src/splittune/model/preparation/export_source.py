@@ -8,6 +8,7 @@ import msgspec
 from splittune.common.errors import InvalidInputError
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
+from splittune.protocol.steering import SettingValues, get_setting_values
 
 _FILE_NAME = "splittune.json"
 
@@ -17,6 +18,7 @@ class ExportSource(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     weights: WeightKind
     extended_token_budget: int | msgspec.UnsetType = msgspec.UNSET  # Absent if the budget never changed.
+    setting_values: SettingValues | msgspec.UnsetType = msgspec.UNSET  # Those that `set` had changed.
 
     @classmethod
     def from_version(cls, pool_version: PoolVersion, weights: WeightKind) -> Self:
@@ -26,6 +28,8 @@ class ExportSource(msgspec.Struct, frozen=True, kw_only=True):
             version=pool_version.version,
             weights=weights,
             extended_token_budget=token_budget if is_extended else msgspec.UNSET,
+            setting_values=get_setting_values(pool_version.setting_changes, pool_version.version)
+            or msgspec.UNSET,
         )
 
     def describe(self) -> str:

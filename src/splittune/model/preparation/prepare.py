@@ -18,6 +18,7 @@ from splittune.device.replay.step_rule import COEFFICIENT_QUANTUM
 from splittune.job import bundle
 from splittune.job.checksums import write_checksums
 from splittune.job.default_settings import build_sections
+from splittune.job.live_settings import select_training_values
 from splittune.job.setting_limits import check_setting_limits
 from splittune.job.settings import (
     ADAPTER_JOB_FORMAT_VERSION,
@@ -132,11 +133,14 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
 
 
 def _load_previous_settings(previous_job: JobDirectory, model: str) -> JobSettings:
-    """`extend` does not change job.toml, so only an export of previous_job has the budget in effect."""
+    """`set` and `extend` do not change job.toml, so only an export of previous_job has their values."""
     settings, source = previous_job.load_settings(), read_export_source(Path(model))
-    if source is not None and source.extended_token_budget and settings.training.token_budget:
-        return apply_overrides(settings, {"training": {"token_budget": source.extended_token_budget}})
-    return settings
+    if source is None:
+        return settings
+    values = select_training_values(source.setting_values or {})
+    if source.extended_token_budget and settings.training.token_budget:
+        values["token_budget"] = source.extended_token_budget
+    return apply_overrides(settings, {"training": values})
 
 
 def _select_access_rules(options: PrepareOptions) -> AccessRules:

@@ -30,6 +30,7 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload, WeightKind
+from splittune.protocol.steering import get_setting_values
 from splittune.protocol.step_records import (
     REHEARSAL_DEVICE_KEYS,
     StepRecords,
@@ -161,8 +162,9 @@ class RoundChecker:
                 )
                 for batch in _split_steps(member_steps, member_steps["member_rank"])
             ]
+            values = get_setting_values(self.pool.summary.setting_changes, version)
             progress = build_round_progress(
-                training.schedule, totals, budget, token_count, previous_step_numbers
+                training.schedule, totals, budget, token_count, previous_step_numbers, values
             )
             yield _Round(steps, batches, progress, _get_arithmetics(self.pool, version))
             totals.add_round(token_count, previous_step_numbers)

@@ -16,6 +16,7 @@ from splittune.operations.verification.read_recorder import (
     get_pool_evidence_path,
 )
 from splittune.protocol.arithmetic import ArithmeticHistory
+from splittune.protocol.steering import SettingChange
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
 
@@ -27,6 +28,7 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
+    setting_changes: tuple[SettingChange, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -37,14 +39,7 @@ class PoolEvidence:
 
 def fetch_pool_evidence(client: OperatorClient) -> PoolEvidence:
     version = client.get_version()
-    summary = PoolSummary(
-        job_id=version.job_id,
-        version=version.version,
-        step_count=version.step_count,
-        token_count=version.token_count,
-        budget_changes=version.budget_changes,
-        arithmetic_history=version.arithmetic_history,
-    )
+    summary = msgspec.convert(version, PoolSummary, from_attributes=True)
     return PoolEvidence(summary, client.read_steps(1, version.step_count))
 
 

@@ -1,10 +1,13 @@
 """Collects the evidence of a run and returns the verdict on each promise."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.job.checksums import verify_job_files
+from splittune.job.live_settings import apply_live_values
 from splittune.job.settings import JobDirectory
+from splittune.job.training_settings import TrainingSettings
 from splittune.operations.client import OperatorClient
 from splittune.operations.job_comparison import compare_job_settings
 from splittune.operations.verification.checks import RecordChecker
@@ -18,6 +21,7 @@ from splittune.operations.verification.pool_evidence import fetch_pool_evidence,
 from splittune.operations.verification.read_recorder import RecordingReader, load_reads
 from splittune.operations.verification.report import PROMISE_TITLES, Findings, Report
 from splittune.protocol.status import WarningKind
+from splittune.protocol.steering import SettingChange
 
 
 def verify_run(
@@ -66,9 +70,8 @@ def verify_run(
     checker.check_exactly_once(findings["P1"])
     checker.check_scalars(findings["P2"])
     check_fronts(findings["P3"], job.bundle_directory, pool.steps, devices, replay_seconds)
-    training = settings.training
-    rates = training.learning_rate, training.head_learning_rate, training.vector_learning_rate
-    checker.check_versions(findings["P4"], reads, is_back_frozen=set(rates) == {0})
+    was_frozen = _was_back_frozen(settings.training, pool.summary.setting_changes)
+    checker.check_versions(findings["P4"], reads, is_back_frozen=was_frozen)
     checker.check_refusals(findings["P5"], settings.pool.get_max_staleness_versions())
     if is_deep:
         from splittune.operations.verification.deep import RoundChecker  # Imports Numba.
@@ -77,6 +80,14 @@ def verify_run(
     else:
         findings["P2"].add_note("scalars and weights are recomputed only with --deep")
     return _build_report(findings, is_deep)
+
+
+def _was_back_frozen(training: TrainingSettings, changes: Sequence[SettingChange]) -> bool:
+    """Return whether all learning rates have been 0 at the same time."""
+    history = [training]
+    for change in changes:
+        history.append(apply_live_values(history[-1], {change.name: change.value}))
+    return any(s.learning_rate == s.head_learning_rate == s.vector_learning_rate == 0 for s in history)
 
 
 def _build_report(findings: dict[str, Findings], is_deep: bool) -> Report:

@@ -119,7 +119,9 @@ class StepSelection:
         candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
         is_counted = is_uploaded(steps)[candidates]
         token_counts = steps["token_count"][candidates] * is_counted
-        token_limit = min(max(1, budget // self._settings.min_round_count), remaining_count)
+        values = self._ledger.control.get_setting_values()
+        min_round_count = int(values.get("training.min_round_count", self._settings.min_round_count))
+        token_limit = min(max(1, budget // min_round_count), remaining_count)
         token_limit -= self._uploaded_token_count
         is_within_limit = (np.cumsum(token_counts) - token_counts < token_limit) | ~is_counted
         results[candidates] = np.where(
@@ -152,6 +154,7 @@ class StepSelection:
             self._ledger.control.token_budget,
             sum(self.token_counts.values()),
             self._previous_step_numbers,
+            self._ledger.control.get_setting_values(),
         )
 
     def _check_steps(self, steps: npt.NDArray[np.void], *, is_finished: bool) -> npt.NDArray[np.uint8]:

@@ -19,6 +19,7 @@ from splittune.protocol.control import Command, JobControl
 from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.identifiers import extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
+from splittune.protocol.steering import SettingChange
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
 from splittune.protocol.stored_steps import EXTENSION_DTYPE, NOTE_KEY_DTYPE, StoredSteps
 from splittune.replication.formats.blob_file import compute_checksum
@@ -60,6 +61,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     budget_changes: list[tuple[int, int]]
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     generated_token_count: int = 0
+    setting_changes: tuple[SettingChange, ...] | msgspec.UnsetType = msgspec.UNSET  # Keeps old digests.
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -130,6 +132,10 @@ class Ledger:
     def budget_changes(self) -> list[tuple[int, int]]:
         """Each token budget, preceded by the first scored_version to which it applied."""
         return self._summary.budget_changes
+
+    @property
+    def setting_changes(self) -> tuple[SettingChange, ...]:
+        return self._summary.setting_changes or ()
 
     @property
     def arithmetic_history(self) -> ArithmeticHistory:
@@ -220,6 +226,7 @@ class Ledger:
             summary.token_count += int(records["token_count"].sum())
             summary.generated_token_count += update.generated_token_count
             summary.update_count += 1
+        old_values = self.control.get_setting_values()
         for command in update.commands:
             if isinstance(command, EnrollmentCommand):
                 self.enrollments.apply_command(command, summary.version)
@@ -227,6 +234,9 @@ class Ledger:
                 self._control.apply_command(command, summary.version)
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
+        for name, value in self.control.get_setting_values().items():
+            if value != old_values.get(name):
+                summary.setting_changes = (*self.setting_changes, SettingChange(summary.version, name, value))
         return records
 
     def _build_steps(self, records: StepRecords, update: LedgerUpdate) -> StoredSteps:

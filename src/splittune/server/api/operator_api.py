@@ -13,6 +13,7 @@ from aiohttp.typedefs import Handler
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import parse_name
+from splittune.job.live_settings import validate_live_values
 from splittune.protocol.control import (
     REVOCATION_BATCH_SIZE,
     AddGeneration,
@@ -26,6 +27,7 @@ from splittune.protocol.control import (
     RecordRollback,
     SetPinnedCheckpoint,
     SetRevoked,
+    SetSettings,
     SetSiteLimit,
     SetTokenBudget,
     describe_conflict,
@@ -48,6 +50,7 @@ from splittune.protocol.operator import (
     ShrinkRequest,
 )
 from splittune.protocol.status import PoolStatus
+from splittune.protocol.steering import MAX_SETTING_CHANGE_COUNT, TOKEN_BUDGET_NAME
 from splittune.protocol.step_records import build_ack
 from splittune.protocol.stored_steps import MAX_STORED_STEPS_PER_REQUEST
 from splittune.replication.adapters.metadata.sqlite import SqliteMetadataStore
@@ -172,8 +175,8 @@ def decode_command(body: bytes) -> Command:
     if isinstance(command, EnrollmentCommand):
         return normalize_enrollment_command(command)
     match command:
-        case SetTokenBudget(token_budget) if not 1 <= token_budget <= _MAX_INTEGER:
-            raise InvalidInputError(f"token_budget={token_budget} must be between 1 and {_MAX_INTEGER}")
+        case SetTokenBudget(token_budget):
+            return SetSettings({TOKEN_BUDGET_NAME: token_budget}, after_version=command.after_version)
         case SetRevoked(device_ids):
             device_ids = [parse_name("device_id", device_id) for device_id in device_ids]
             return msgspec.structs.replace(command, device_ids=device_ids)
@@ -438,6 +441,8 @@ class OperatorApi:
             if message := member.ledger.enrollments.describe_conflict(command):
                 raise build_rejection(RejectionCause.CONFLICT, message)
             return await self._send_current_version()
+        if isinstance(command, SetSettings):
+            command = self._validate_settings(command)
         is_in_effect = True
         for batch in await self._split_revocation(command) if isinstance(command, SetRevoked) else [command]:
             async with asyncio.timeout(timeout_seconds):
@@ -449,6 +454,17 @@ class OperatorApi:
                 RejectionCause.CONFLICT, message or _CONFLICT_MESSAGE.format(command.after_version)
             )
         return await self._send_current_version()
+
+    def _validate_settings(self, command: SetSettings) -> SetSettings:
+        """Return command with the settings' own types. Raises InvalidInputError."""
+        values = validate_live_values(self._services.settings, command.values)
+        change_count = len(self._services.member.ledger.setting_changes)
+        if change_count >= MAX_SETTING_CHANGE_COUNT and values.keys() != {TOKEN_BUDGET_NAME}:
+            raise InvalidInputError(
+                f"the job has had {change_count=} changes of settings; beyond {MAX_SETTING_CHANGE_COUNT:,}, "
+                f"only {TOKEN_BUDGET_NAME} can change"
+            )
+        return msgspec.structs.replace(command, values=values)
 
     async def _split_revocation(self, command: SetRevoked) -> list[ControlCommand]:
         """Return a command for each batch. Raises InvalidInputError if the ledger cannot hold the ids."""

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Sequence
 import msgspec
 
 from splittune.common.concurrency import get_time, run_until_first
+from splittune.job.live_settings import apply_live_values
 from splittune.job.settings import JobSettings
 from splittune.protocol.checkpoint_catalog import SavedCheckpoint
 from splittune.protocol.control import JobControl, get_catalog, get_pinned_checkpoint
@@ -160,6 +161,8 @@ class StatusCollector:
         member_status = self._member.get_status()
         state = self.reporter.get_job_state()
         curves = self._loss_curve.get_points() if has_totals else [], self._heldout_curve.points
+        training = apply_live_values(self._settings.training, ledger.control.get_setting_values())
+        last_changes = {change.name: change for change in ledger.setting_changes}
         status = PoolStatus(
             job_id=self._settings.job_id,
             pool_id=member_status.pool_id,
@@ -176,6 +179,7 @@ class StatusCollector:
             revoked_device_count=len(ledger.control.revoked_device_ids),
             pinned_checkpoint=get_pinned_checkpoint(ledger.control),
             checkpoints=_build_checkpoints(ledger.control, earlier_checkpoints, reports, state),
+            changed_settings=[change for _, change in sorted(last_changes.items())],
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
             min_copy_count=member_status.policy.min_copy_count if member_status.pool_id else None,
@@ -187,7 +191,7 @@ class StatusCollector:
             phase_seconds=window.get_mean_phases(),
             recent=StepMetrics(steps_per_second=steps_per_second, **distributions),
             counters=_sum_counters([report.figures.counters for report in reports]),
-            health=build_health(ledger, self._settings.training, *curves, time.time()),
+            health=build_health(ledger, training, *curves, time.time()),
             warnings=[],
             servers=servers,
             sites=sites,

@@ -12,6 +12,8 @@ import numpy as np
 from splittune.engine.background_process import PROCESS_ERRORS
 from splittune.engine.rehearsal.planner import Rehearsal
 from splittune.engine.rehearsal.teacher import StepOrigin
+from splittune.job.live_settings import apply_live_values
+from splittune.job.training_settings import TrainingSettings
 from splittune.model.weight_arrays import FrontLoader
 from splittune.protocol.messages import StepPayload
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
@@ -101,6 +103,7 @@ class RehearsalService:
             if rehearsal.due_token_count <= 0:
                 self._progress_time = asyncio.get_running_loop().time()
             missed_round_count = ledger.version - self._reported_round_count
+            rehearsal.update_settings(self._get_training_settings())
             rehearsal.update_counts(
                 site_token_counts,
                 len(member_ids),
@@ -172,5 +175,9 @@ class RehearsalService:
     def _record_round(self, report: RoundReport) -> None:
         self._reported_round_count += 1
         self._spare_token_count = _MAX_ROUND_FRACTION * self._scheduler.capacity.round_token_budget
-        if self._settings.training.get_rehearsal_ratio():
+        # A ratio of 0 that an operator has set must reach the planner.
+        if self._settings.training.get_rehearsal_ratio() or self._member.ledger.setting_changes:
             self._has_new_round.set()
+
+    def _get_training_settings(self) -> TrainingSettings:
+        return apply_live_values(self._settings.training, self._member.ledger.control.get_setting_values())
