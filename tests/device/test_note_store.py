@@ -97,6 +97,49 @@ def test_text_that_was_removed_before_a_replacement_is_a_new_note(pool, open_dev
     }
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("listed_notes", [[], ["bin empty"]])
+def test_text_that_a_replacement_removes_before_its_first_step_returns_as_a_new_note(
+    pool, open_device, listed_notes, is_restarted
+):
+    texts = ["bin empty", "bin empty", "label torn"]
+    with open_device(notes=listed_notes) as device:
+        device.add_notes(texts)
+        device.train(1000)
+    with open_device("replacement", listed_notes) as device:
+        device.remove_notes(device.add_notes(texts)[1:])
+        if not is_restarted:
+            device.add_notes(texts[1:])
+            device.train(1000)
+    with open_device("replacement", listed_notes) as device:
+        device.add_notes(texts)
+        device.train(1000)
+
+    expected_counts = Counter(listed_notes + texts + texts[1:])
+    assert count_trained_notes(pool) == {text: PASS_COUNT * count for text, count in expected_counts.items()}
+
+
+def test_note_that_a_new_device_removes_and_adds_before_its_first_step_repeats_no_pass(pool, open_device):
+    with open_device(notes=()) as device:
+        device.remove_notes(device.add_notes(["bin empty"]))
+        device.add_notes(["bin empty"])
+        device.train(1000)
+
+    assert count_trained_notes(pool) == {"bin empty": PASS_COUNT}
+
+
+def test_restart_after_the_removal_of_the_first_of_equal_notes_repeats_no_pass(pool, open_device):
+    with open_device(notes=()) as device:
+        first_id, second_id = device.add_notes(["bin empty"] * 2)
+        device.train(1000)
+        device.remove_notes([first_id])
+    with open_device(notes=()) as device:
+        assert device.add_notes(["bin empty"]) == device.get_note_ids() == [second_id]
+        device.train(1000)
+
+    assert count_trained_notes(pool) == {"bin empty": 2 * PASS_COUNT}
+
+
 @pytest.mark.parametrize(("note_ids", "note_count"), [([None] * 3, 1), ([["1"], ["2"], ["3"]], 3)])
 def test_stored_text_is_a_new_note_at_a_later_start_only_with_a_new_id(
     pool, open_device, note_ids, note_count

@@ -184,7 +184,9 @@ class Device:
         with self._lock:
             self._check_open()
             state = self._session.get_state() if self._session else None
-            with state.track_removal() if isinstance(state, FrontState) else contextlib.nullcontext():
+            if not (isinstance(state, FrontState) and state.step_count):  # The pool may have its passes.
+                return self._store.remove_notes(note_ids, is_deferred=True)
+            with state.track_removal():
                 return self._store.remove_notes(note_ids)
 
     def run_step(self, due_time: float | None = None, timeout_seconds: float | None = None) -> StepResult:

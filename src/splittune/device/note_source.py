@@ -43,7 +43,7 @@ class NoteSource:
         self._temporary_directory = temporary_directory
         self._path: Path | None = None
         self._texts = TextList(temporary_directory)
-        self._store = store
+        self.store = store
         self._added_indexes = array("I")  # Of the store's notes in _texts.
         self._added_position = self._deletion_count = 0  # The store's last copied note, and its deletions.
         self._change_count: int | None = None  # The store's, if _texts has all its notes.
@@ -107,8 +107,8 @@ class NoteSource:
             except BaseException:  # Such as KeyboardInterrupt, after which the application may continue.
                 self._schedule_reread()
                 raise
-        if self._store is not None and self._store.change_count != self._change_count:
-            self._copy_added_notes(self._store)
+        if self.store is not None and self.store.change_count != self._change_count:
+            self._copy_added_notes(self.store)
         return self._texts
 
     def _copy_added_notes(self, store: NoteStore) -> None:

@@ -22,6 +22,7 @@ _CREATE_SCHEMA = f"""
         text TEXT NOT NULL,
         has_explicit_id INTEGER NOT NULL
     );
+    CREATE TABLE deferred_removals (text_hash TEXT, occurrence INTEGER, PRIMARY KEY (text_hash, occurrence));
     PRAGMA user_version = {NOTE_STORE_FORMAT_VERSION};
 """
 
@@ -34,46 +35,67 @@ class NoteStore:
         self._sync_writes = sync_writes
         self._lock = threading.Lock()
         # The nth addition of a text to this object is the nth such note in the file. So a program that adds
-        # the same notes at each start adds no note.
-        self._addition_counts = Counter[str]()  # By the hash of the text.
+        # the same notes at each start adds no note. Its id is the text's hash and a rising number.
+        self._last_numbers: dict[str, int] = {}  # Of the last addition, by the hash of the text.
+        self.may_have_deferred_removals = True
         self.change_count = 0
         self.deletion_count = 0  # Of the changes that deleted a row. It rises before change_count.
 
     def add_notes(self, texts: Sequence[str], note_ids: Sequence[str] | None) -> list[str]:
         """Add all texts or none, and return their ids. A text replaces another with the same explicit id."""
         with self._lock:
-            has_explicit_id, counts = note_ids is not None, Counter[str]()
-            if note_ids is None:
-                note_ids = []
-                for text in texts:
-                    counts[text_hash := hashlib.blake2b(text.encode(), digest_size=8).hexdigest()] += 1
-                    note_ids.append(f"{text_hash}-{self._addition_counts[text_hash] + counts[text_hash]}")
-            if rows := dict(zip(note_ids, texts, strict=True)).items():
-                with self._open_transaction() as connection:
-                    cursor = connection.executemany("DELETE FROM notes WHERE id = ? AND text != ?", rows)
-                    self.deletion_count += cursor.rowcount > 0
-                    self.change_count += 1
-                    connection.executemany(
-                        "INSERT OR IGNORE INTO notes (id, text, has_explicit_id) VALUES (?, ?, ?)",
-                        ((note_id, text, has_explicit_id) for note_id, text in rows if text),
-                    )
-            self._addition_counts.update(counts)
+            has_explicit_id, last_numbers = note_ids is not None, dict[str, int]()
+            if not texts:
+                return []
+            with self._open_transaction() as connection:
+                if note_ids is None:
+                    note_ids = self._assign_ids(connection, texts, last_numbers)
+                rows = dict(zip(note_ids, texts, strict=True)).items()
+                cursor = connection.executemany("DELETE FROM notes WHERE id = ? AND text != ?", rows)
+                self.deletion_count += cursor.rowcount > 0
+                self.change_count += 1
+                connection.executemany(
+                    "INSERT OR IGNORE INTO notes (id, text, has_explicit_id) VALUES (?, ?, ?)",
+                    ((note_id, text, has_explicit_id) for note_id, text in rows if text),
+                )
+            self._last_numbers |= last_numbers
             return list(note_ids)
 
-    def remove_notes(self, note_ids: Sequence[str]) -> int:
-        """Return the number of notes that were removed."""
+    def remove_notes(self, note_ids: Sequence[str], *, is_deferred: bool = False) -> int:
+        """Return the number of notes that were removed. For is_deferred, see `take_deferred_removals`."""
         with self._lock:
             if not self._path.exists():
                 return 0
             with self._open_transaction() as connection:
+                if is_deferred:
+                    self.may_have_deferred_removals = True
+                    _defer_removals(connection, note_ids)
                 count = connection.executemany("DELETE FROM notes WHERE id = ?", zip(note_ids)).rowcount
                 self.deletion_count += count > 0
                 self.change_count += 1
             for note_id in note_ids:
                 text_hash = note_id.partition("-")[0]
-                if note_id == f"{text_hash}-1" and self._addition_counts[text_hash] == 1:
-                    del self._addition_counts[text_hash]
+                if note_id == f"{text_hash}-1" and self._last_numbers.get(text_hash) == 1:
+                    del self._last_numbers[text_hash]
             return count
+
+    @contextlib.contextmanager
+    def take_deferred_removals(self) -> Iterator[list[tuple[int, int]]]:
+        """Yield the deferred removals of notes without an id, and delete them unless the block raises.
+
+        Each is a text key and an occurrence, which counts from that of the last stored note with that text.
+        """
+        with self._lock:
+            if not self._path.exists():
+                yield []
+            else:
+                with self._open_transaction() as connection:
+                    rows = connection.execute("SELECT * FROM deferred_removals").fetchall()
+                    counts = {key: len(_list_numbers(connection, key)) for key in dict(rows)}
+                    yield [(int.from_bytes(bytes.fromhex(key), "little"), n - counts[key]) for key, n in rows]
+                    if rows:
+                        connection.execute("DELETE FROM deferred_removals")
+            self.may_have_deferred_removals = False
 
     def read_notes(self, after_position: int = 0) -> Generator[tuple[int, str, str, bool], None, None]:
         """Yield each later note's position, id, text and whether the id is explicit. Blocks all changes."""
@@ -82,6 +104,20 @@ class NoteStore:
                 with self._open_transaction() as connection:
                     query = "SELECT * FROM notes WHERE position > ? ORDER BY position"
                     yield from connection.execute(query, [after_position])
+
+    def _assign_ids(
+        self, connection: sqlite3.Connection, texts: Sequence[str], last_numbers: dict[str, int]
+    ) -> list[str]:
+        """Return the id of each of texts, and store the number of each text's last id in last_numbers."""
+        note_ids, stored_numbers = [], dict[str, list[int]]()  # Those that no addition has matched yet.
+        for text in texts:
+            text_hash = hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
+            number = last_numbers.get(text_hash) or self._last_numbers.get(text_hash, 0)
+            if text_hash not in last_numbers and (numbers := _list_numbers(connection, text_hash, number)):
+                stored_numbers[text_hash] = sorted(numbers, reverse=True)
+            last_numbers[text_hash] = (stored_numbers.get(text_hash) or [number + 1]).pop()
+            note_ids.append(f"{text_hash}-{last_numbers[text_hash]}")
+        return note_ids
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -104,3 +140,23 @@ class NoteStore:
                     yield connection
         except sqlite3.Error as error:
             raise SplittuneError(f"cannot use the added notes in {self._path}: {error}") from error
+
+
+def _list_numbers(connection: sqlite3.Connection, text_hash: str, after_number: int = 0) -> list[int]:
+    """Return the numbers above after_number in the assigned ids of the notes with text_hash."""
+    query = """
+        SELECT CAST(substr(id, length(:hash) + 2) AS INTEGER) AS number FROM notes
+        WHERE id > :hash || '-' AND id < :hash || '.' AND number > :after_number AND NOT has_explicit_id
+    """
+    return [
+        number for (number,) in connection.execute(query, {"hash": text_hash, "after_number": after_number})
+    ]
+
+
+def _defer_removals(connection: sqlite3.Connection, note_ids: Sequence[str]) -> None:
+    query = "SELECT 1 FROM notes WHERE id = ? AND NOT has_explicit_id"
+    found_ids = (note_id for note_id in set(note_ids) if connection.execute(query, [note_id]).fetchone())
+    for text_hash, removed_count in Counter(note_id.partition("-")[0] for note_id in found_ids).items():
+        count = len(_list_numbers(connection, text_hash))
+        rows = ((text_hash, count - index) for index in range(removed_count))
+        connection.executemany("INSERT OR IGNORE INTO deferred_removals VALUES (?, ?)", rows)

@@ -165,6 +165,7 @@ class FrontState(DeviceState):
             self._save_snapshot()  # Replaces the ignored one, which an idle device would keep.
 
     def compute_step(self, seed: int, encoding: Encoding) -> ComputedStep | None:
+        self._record_deferred_removals()  # A grant shows that the ack log is complete.
         with self._update_packer() as packer:
             step = packer.pack_step(seed)
             local_keys = packer.select_local_keys(step) if step else ()
@@ -179,6 +180,8 @@ class FrontState(DeviceState):
     def has_notes(self) -> bool:
         """Read new notes, and return whether any note is below the pass limit."""
         self._read_notes()
+        if self.step_count:
+            self._record_deferred_removals()
         with self._update_packer() as packer:
             notes = self._notes if self._removals.is_outdated or self._removals.is_pending else None
             if notes and not notes.is_read_discarded and not notes.should_wait_for_last_line():
@@ -291,6 +294,13 @@ class FrontState(DeviceState):
             keys[record.is_local].extend(record.note_keys)
         results = [self.packer.record_passes(keys[is_local], is_local=is_local) for is_local in keys]
         return all(results)
+
+    def _record_deferred_removals(self) -> None:
+        """Apply the removals that preceded the download of the pool's history (journal/bugs/1860)."""
+        if self._notes and (store := self._notes.store) and store.may_have_deferred_removals:
+            self._read_notes()
+            with store.take_deferred_removals() as removals, self._update_packer():
+                self._removals.record_deferred_removals(removals)
 
     def _read_notes(self) -> None:
         texts = self.packer.index.texts if self._notes is None else self._notes.get_texts()

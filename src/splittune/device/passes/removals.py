@@ -94,6 +94,21 @@ class RemovalLog:
         if len(keys := np.setdiff1d(earlier_keys, np.array(self._packer.index.segment_keys, np.uint64))):
             self._record_change(_Change(generation_keys=self._packer.counts.derive_generation_keys(keys)))
 
+    def record_deferred_removals(self, removals: list[tuple[int, int]]) -> None:
+        """Start a new generation of the segments of `NoteStore.take_deferred_removals` that had a pass."""
+        counts, found_keys = self._packer.counts, list[Keys]()
+        rows = np.array(removals, [("text_key", np.uint64), ("occurrence", np.int64)])
+        rows["occurrence"] += self._packer.index.text_keys.get_counts(rows["text_key"])
+        rows = rows[rows["occurrence"] > 0]
+        while len(rows):  # The next segment of each note.
+            index = len(found_keys)
+            keys = np.array([derive_segment_key(key, n, index) for key, n in rows.tolist()], np.uint64)
+            has_pass = counts.get_progress(keys) > 0
+            rows = rows[has_pass]
+            found_keys.append(keys[has_pass])
+        if len(keys := np.concatenate([_NO_KEYS, *found_keys])):
+            self._record_change(_Change(generation_keys=counts.derive_generation_keys(keys)))
+
     def _find_missing_notes(self, has_list: bool) -> _Change:
         index = self._packer.index
         keys = np.unique(np.concatenate([_NO_KEYS, *self._added_duplicates.iterate_batches()]))
