@@ -19,13 +19,14 @@ from pathlib import Path
 import msgspec
 
 from splittune.common.secrets import create_secrets
-from tests.promise_audit import faults, large_rounds, operations, slow_servers
+from tests.promise_audit import disks, enrollment, faults, large_rounds, operations, slow_servers, streaming
 from tests.promise_audit.deployment import Deployment
 from tests.promise_audit.recorder import Record
 from tests.promise_audit.workload import Workload
 
 _SCENARIO_TIMEOUT_SECONDS = 120
 _TIMEOUT_FACTORS = {"submit_large_batches": 2, "verify_deeply": 2}  # These are limited by the CPU.
+_TIMEOUT_FACTORS["enroll_and_renew_during_faults"] = 3  # It has four faults.
 _SUITES = {
     "disks": [
         faults.kill_coordinator,
@@ -101,11 +102,38 @@ _SUITES = {
         faults.kill_all_and_delete_two_disks,
         operations.overload_pool,
     ],
+    "file-systems": [
+        disks.cut_power,
+        disks.fail_two_disks,
+        disks.freeze_disk,
+        disks.fill_disks,
+        disks.fail_all_disks,
+        *[disks.cut_power] * 3,
+    ],
+    "streaming": [
+        streaming.kill_coordinator_during_bursts,
+        streaming.inject_faults_during_bursts,
+        *[streaming.destroy_servers_before_states_arrive] * 3,
+        streaming.cut_power_before_states_arrive,
+    ],
+    "enrollment": [enrollment.enroll_and_renew_during_faults],
+    "24-servers": [
+        faults.kill_coordinator,
+        faults.pause_coordinator,
+        faults.isolate_coordinator,
+        faults.block_one_link,
+        faults.partition_minority,
+        faults.destroy_zone,
+        faults.inject_overlapping_faults,
+        faults.kill_all_and_delete_two_disks,
+    ],
     "large-rounds": [large_rounds.submit_large_batches, large_rounds.wait_for_recomputed_rehearsal],
 }
 _ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.roll_back_all_disks}
 # With 7 servers, one zone has enough servers to form a pool by itself.
 _SERVER_COUNTS = {"slow": 8, "history": 7, "handover": 7, "reference": 3, "large-rounds": 3}
+_SERVER_COUNTS |= {"streaming": 6, "24-servers": 24}
+_SUITES_WITH_FILE_SYSTEMS = ("file-systems", "streaming", "enrollment")
 _ADDITIONAL_COVERAGE = {
     "slow": [
         "recomputed rounds with dropped steps",
@@ -113,6 +141,11 @@ _ADDITIONAL_COVERAGE = {
         "recomputed rounds that left out a member",
     ],
     "float32": ["recomputed rounds with steps of the previous version"],
+    "streaming": [
+        "recomputed rounds with streamed steps",
+        "recomputed rounds with steps of the previous version",
+        "recomputed rounds with a result before all optimizer states",
+    ],
     "history": ["replays of a weight decay past the horizon"],
     "large-rounds": ["recomputed large batches", "controls with large batches"],
 }
@@ -134,7 +167,7 @@ async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) 
 
 async def record_suite(suite: str, directory: Path, seed: int) -> None:
     is_reference = suite in ("reference", "large-rounds")
-    sample_interval = {"reference": 12, "large-rounds": 4}.get(suite, 1)
+    sample_interval = {"reference": 12, "large-rounds": 4, "streaming": 3}.get(suite, 1)
     deployment = Deployment(
         directory, _SERVER_COUNTS.get(suite, 5), 2 if is_reference else 1, sample_interval
     )
@@ -144,6 +177,8 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
     record.required_coverage += _ADDITIONAL_COVERAGE.get(suite, [])
 
     async def start_pool(workload: Workload) -> None:
+        if suite in _SUITES_WITH_FILE_SYSTEMS:
+            disks.create_file_systems(deployment)
         deployment.start_etcd()
         await deployment.create_pool()
         deployment.start_servers(deployment.indexes)

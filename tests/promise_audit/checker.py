@@ -32,6 +32,7 @@ from tests.promise_audit.uploads import check_uploads
 
 _ACK_FIELDS = ("sequence", "step_number", "scalar", "scored_version", "staleness", "payload_hash")
 _READ_PATHS = ("/v1/operator/version", "/v1/operator/checkpoint", "export")
+_ENROLLMENT_PATHS = ("/v1/enroll", "/v1/renew", "/v1/job")  # `enrollment.py` checks their responses.
 _SHARD_COUNT = 3
 
 
@@ -88,7 +89,7 @@ class RecordChecker:
             if exchange.response.get("type") == "ack":
                 is_equal = exchange.response["sequence"] == exchange.request["sequence"]
                 self._add_result("P1 ack has the request's sequence", is_equal, exchange)
-            if exchange.response.get("type") == "rejection":
+            if exchange.response.get("type") == "rejection" and exchange.path not in _ENROLLMENT_PATHS:
                 is_expected = exchange.response["cause"] in ("behind", "revoked")
                 is_expected |= exchange.status == 422 and exchange.request["fault"] == "nan"
                 self._add_result("Rejection is `behind`, `revoked` or of a NaN", is_expected, exchange)
@@ -129,6 +130,13 @@ class RecordChecker:
             self._add_result("P1 a device's step is one that it uploaded", is_valid, step)
         is_valid = 0 < token_counts[True] <= self._job["training"]["rehearsal_ratio"] * token_counts[False]
         self._add_result("Rehearsal runs, within its ratio", is_valid, token_counts)
+
+    def check_note_keys(self, payloads: dict) -> None:
+        for item in self._exchanges:
+            if item.response.get("type") == "history":
+                uploads = [payloads[ack["payload_hash"]] for ack in item.response["acks"]]
+                is_equal = item.response["note_keys"] == [upload.get("note_keys", b"") for upload in uploads]
+                self._add_result("P1 history has the note keys of the committed uploads", is_equal, item)
 
     def check_device_uploads(self, directory: Path, payloads: dict, findings: Findings) -> None:
         bundle = Bundle(directory / "job/bundle")
@@ -281,6 +289,7 @@ def main() -> int:
     checker = RecordChecker(job, record, findings)
     checker.check_acks()
     checker.check_step_origins([path.stem for path in directory.glob("history/*.jsonl")], record.payloads)
+    checker.check_note_keys(record.payloads)
     checker.check_reads()
     checker.check_refusals(responses["/v1/operator/status"]["max_staleness_versions"])
     with multiprocessing.get_context("fork").Pool(_SHARD_COUNT) as pool:

@@ -7,7 +7,7 @@ from contextlib import AbstractAsyncContextManager
 from tests.promise_audit.front import Bundle, Front, generate_note, hash_payload
 from tests.promise_audit.recorder import Recorder
 
-_NAN = b"\x00\x7e" * 2  # Two float16 values.
+_NAN = b"\xff\x7e" * 2  # Two float16 values, or the start of a block with an invalid scale.
 
 
 class AuditDevice:
@@ -21,7 +21,9 @@ class AuditDevice:
         self._urls = urls
         self._rng = random.Random(seed)
         self._url = self._rng.choice(urls)
-        self._is_released_client = self._rng.random() < 0.15  # Always calls `begin`.
+        self._is_released_client = (
+            self._rng.random() < 0.15
+        )  # Like 0.3.1, it uploads float16 and no note keys.
         self._last_ticket = b""
         self._submits: list[tuple[dict, dict]] = []
 
@@ -42,7 +44,7 @@ class AuditDevice:
                 if self._rng.random() < 0.01:  # The device loses its state.
                     self.front, next_grant = Front(self._bundle), None
             elif response.get("cause") == "behind":
-                await self._restore_history()
+                await self.restore_history()
             else:
                 if response.get("cause") in (None, "unavailable"):
                     self._url = self._rng.choice(self._urls)
@@ -61,15 +63,15 @@ class AuditDevice:
         )
         return exchange.response
 
-    async def submit_payload(self, payload: dict) -> None:
-        """Attempt one step, and leave its ack to the next call."""
+    async def submit_payload(self, payload: dict) -> dict:
+        """Attempt one step and return the last response. The next call applies its ack."""
         if (grant := await self.begin_step()).get("type") == "ack":
             await self._apply_acks([grant])
             grant = await self.begin_step()
-        if grant.get("type") == "grant":
-            await self._send_submit(
-                self._record_submit(grant, payload, "none"), self._url, self.timeout_seconds
-            )
+        if grant.get("type") != "grant":
+            return grant
+        submit = self._record_submit(grant, payload, "none")
+        return await self._send_submit(submit, self._url, self.timeout_seconds)
 
     async def submit_late_step(self, staleness: int) -> dict:
         """Upload once the ticket is at least staleness versions old, and return the answer."""
@@ -107,9 +109,12 @@ class AuditDevice:
 
     async def _build_submit(self, grant: dict, fault: str) -> tuple[dict, dict]:
         notes = [generate_note(self._rng) for _ in range(self._rng.randint(1, self.max_note_count))]
+        encoding = "float16" if self._is_released_client else "int14_10"
         payload = await asyncio.to_thread(
-            self._bundle.build_payload, self.front.weights, grant["seed"], notes
+            self._bundle.build_payload, self.front.weights, grant["seed"], notes, encoding
         )
+        if not self._is_released_client:
+            payload["note_keys"] = self._rng.randbytes(8 * (len(notes) + self._rng.choice([0, 0, 1, 128])))
         return self._record_submit(grant, payload, fault)
 
     def _record_submit(self, grant: dict, payload: dict, fault: str) -> tuple[dict, dict]:
@@ -131,9 +136,10 @@ class AuditDevice:
         )
         return exchange.response
 
-    async def _restore_history(self) -> None:
+    async def restore_history(self) -> None:
         acks, cursor = [], None
         body = {"job_id": self._bundle.manifest["job_id"], "after_sequence": self.front.sequence}
+        body["includes_note_keys"] = True
         while True:
             exchange = await self._recorder.send_request(
                 self.credential, self._url, "/v1/history", body | {"cursor": cursor}

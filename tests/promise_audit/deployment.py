@@ -32,7 +32,8 @@ class Deployment:
         self._thread_count = thread_count
         self._sample_interval = sample_interval
         self.observed_directory = directory / "observed"
-        (directory / "retained").mkdir()
+        for path in (directory / "retained", *map(self.get_mount_point, self.indexes)):
+            path.mkdir()
         self._blocked_links: set[tuple[int, str]] = set()
         self._run_ip(
             [],
@@ -46,8 +47,12 @@ class Deployment:
         proxy_command = [sys.executable, "-m", "tests.promise_audit.delay_proxy", ETCD_ADDRESS]
         self.start_process("delay-proxy", [*proxy_command, "2370", "2371", "2372"])
 
+    def get_mount_point(self, index: int) -> Path:
+        """It is a plain directory unless `disks.create_file_systems` has run."""
+        return self.directory / f"server-{index}-disk"
+
     def get_data_directory(self, index: int) -> Path:
-        return self.directory / f"server-{index}"
+        return self.get_mount_point(index) / f"server-{index}"
 
     def list_data_directories(self) -> list[Path]:
         """Return those of the servers and of etcd."""
@@ -134,15 +139,17 @@ class Deployment:
         await self.stop_processes([name for name in self.processes if name.startswith(("server", "etcd"))])
 
     def retain_files(self) -> None:
-        """Link every file of the servers and etcd into retained/, so that its deletion hides no leak."""
+        """Link or copy the files of the servers and etcd into retained/, so that no deletion hides a leak."""
         for path in (
-            *self.directory.glob("server-*/**/*"),
+            *self.directory.glob("server-*/server-*/**/*"),
             *self.directory.glob("server-*.log"),
             *self.directory.glob("etcd-*/**/*"),
         ):
             with contextlib.suppress(FileNotFoundError, FileExistsError):
                 if path.is_file():
-                    os.link(path, self.directory / f"retained/{path.stat().st_ino}-{path.name}")
+                    status = path.stat()
+                    retain = os.link if status.st_dev == self.directory.stat().st_dev else shutil.copyfile
+                    retain(path, self.directory / f"retained/{status.st_dev}-{status.st_ino}-{path.name}")
 
     def delete_disks(self, indexes: Iterable[int]) -> None:
         self.retain_files()

@@ -136,6 +136,15 @@ async def replace_every_server(workload: Workload) -> None:
         await workload.wait_for_all_servers()
 
 
+async def destroy_zone(workload: Workload) -> None:
+    deployment = workload.deployment
+    indexes = deployment.get_zone_indexes(await find_coordinator(workload) % 3)
+    await deployment.stop_servers(indexes)
+    deployment.delete_disks(indexes)
+    await workload.wait_for_steps()
+    deployment.start_servers(indexes)
+
+
 async def replace_zones_during_slow_history_copies(workload: Workload) -> None:
     """Destroy each zone as soon as the replacements of the previous one report `serving`.
 

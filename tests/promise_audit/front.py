@@ -14,6 +14,7 @@ import safetensors.numpy
 from tokenizers import Tokenizer
 
 EVENTS = ("short pick", "carton crushed", "barcode wont scan", "wrong item in slot")
+_BLOCK_SCALES = np.array([(8 + index % 8) * 2.0 ** (index // 8 - 27) for index in range(255)])
 STEP_DTYPE = np.dtype(
     [(name, "<u8") for name in ("step_number", "previous_step_number")]
     + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u2"), ("version_lag", "<u2")]
@@ -55,12 +56,20 @@ def digest_tensors(tensors: dict[str, np.ndarray]) -> str:
     return hashlib.sha256(b"".join(tensors[name].tobytes() for name in sorted(tensors))).hexdigest()
 
 
+def encode_blocks(rows: np.ndarray, bit_count: int) -> bytes:
+    """The length of each of rows must be a multiple of 16."""
+    blocks = rows.reshape(-1, 16)
+    indexes = np.searchsorted(_BLOCK_SCALES * (2 ** (bit_count - 1) - 1), np.abs(blocks).max(1))[:, None]
+    codes = np.rint(blocks / _BLOCK_SCALES[indexes]).astype(int)
+    bits = (codes[:, :, None] >> np.arange(bit_count) & 1).reshape(len(blocks), -1)
+    return np.hstack([indexes.astype(np.uint8), np.packbits(bits, axis=1, bitorder="little")]).tobytes()
+
+
 def decode_blocks(field: bytes, bit_count: int) -> np.ndarray:
     blocks = np.frombuffer(field, np.uint8).reshape(-1, 1 + 2 * bit_count)
     bits = np.unpackbits(blocks[:, 1:], axis=1, bitorder="little").reshape(-1, 16, bit_count)
     codes = bits @ 2.0 ** np.arange(bit_count) - bits[:, :, -1] * 2.0**bit_count
-    indexes = blocks[:, :1].astype(int)
-    return (codes * (8 + indexes % 8) * 2.0 ** (indexes // 8 - 27)).astype("<f4")
+    return (codes * _BLOCK_SCALES[blocks[:, :1]]).astype("<f4")
 
 
 def decode_passes(payload: dict) -> list[np.ndarray]:
@@ -111,7 +120,7 @@ class Bundle:
         }
         return self._graph.run(["activations"], inputs | weights)[0]
 
-    def build_payload(self, weights: dict, seed: int, notes: list[str]) -> dict:
+    def build_payload(self, weights: dict, seed: int, notes: list[str], encoding: str = "int14_10") -> dict:
         end_id = self.manifest["end_of_text_id"]
         token_lists = list(map(self.encode_text, notes))
         lengths = [len(tokens) + 1 for tokens in token_lists]
@@ -120,11 +129,16 @@ class Bundle:
             weights, seed, token_ids, lengths, self.manifest["device"]["epsilon"]
         )
         labels = [token for tokens in token_lists for token in (*tokens, end_id)]
-        return {
+        payload = {
             "note_lengths": np.array(lengths, "<u2").tobytes(),
             "labels": np.array(labels, "<i4").tobytes(),
-            "plus": plus.astype("<f2").tobytes(),
-            "minus": minus.astype("<f2").tobytes(),
+        }
+        if encoding == "float16":
+            return payload | {"plus": plus.astype("<f2").tobytes(), "minus": minus.astype("<f2").tobytes()}
+        return payload | {
+            "plus": encode_blocks(plus, 14),
+            "minus": encode_blocks(minus - plus, 10),
+            "encoding": encoding,
         }
 
 

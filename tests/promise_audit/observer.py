@@ -16,7 +16,9 @@ segments of the step history are small, and that its requests for ranges of step
 OUTPUT_DIRECTORY/delay-history exists. A short history is otherwise copied before any fault can follow. While
 OUTPUT_DIRECTORY/backlog exists, its queue counts as a backlog and its updates take 0.2 s longer, as steps of
 the previous version require. While OUTPUT_DIRECTORY/delay-commits exists, each commit takes 2 s longer, so
-that even long rounds overlap.
+that even long rounds overlap. While OUTPUT_DIRECTORY/stream exists, it counts as busy and its updates take as
+long, so it streams steps into the next round. While OUTPUT_DIRECTORY/delay-states exists, only the
+coordinator gets the optimizer states in time for a commit.
 """
 
 import asyncio
@@ -25,15 +27,16 @@ import sys
 from pathlib import Path
 
 import msgspec
-import xxhash
 
 from splittune.engine.trainer import EngineTrainer
 from splittune.replication.cluster.peers import Peers
+from splittune.replication.exchange.broadcast import UpdateBroadcast
+from splittune.replication.formats.blob_file import compute_checksum
 from splittune.replication.formats.peer_messages import FetchHistory
 from splittune.replication.rounds.attempt import RoundAttempt
 from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.coordinator import RoundCoordinator
-from splittune.replication.rounds.proposer import StepProposer
+from splittune.replication.rounds.proposer import _BUSY_ROUNDS, StepProposer
 from splittune.replication.rounds.stragglers import Demotion
 from splittune.server.admission.scheduler import StepScheduler
 from tests.promise_audit.sampling import is_recomputed
@@ -68,7 +71,7 @@ def install_observer(directory: Path, sample_interval: int) -> None:
         )
         has_gradients = is_recomputed(version, progress.round_token_count, sample_interval)
         content = {"update": update, "gradients": gradients if has_gradients else []}
-        save_observation(version, f"{xxhash.xxh3_128_hexdigest(update)}.tile", content)
+        save_observation(version, f"{compute_checksum(update).hex()}.tile", content)
         return update
 
     async def observe_computation(proposer):
@@ -80,18 +83,25 @@ def install_observer(directory: Path, sample_interval: int) -> None:
                 "that overlapped their parent": is_overlapping,
                 "that reused an aborted round's computation": computation is earlier_computation,
                 "with dropped steps": computation.report.dropped_step_count,
+                "with streamed steps": computation.report.feed.steps.payloads,
             }
             proposer.features = [name for name, is_present in features.items() if is_present]
 
     async def observe_result(attempt, branch_tag):
         result, channel = await collect_result(attempt, branch_tag), attempt.channel
-        await result.is_complete.wait()
-        updates = [result.updates[index] for index in range(len(attempt.plan.owners))]
+        # Waiting for the optimizer states would change the order under test.
         features = (
             getattr(attempt.proposer, "features", []) if attempt.plan.step_counts.get(channel.rank) else []
         )
+        if not result.is_complete.is_set():
+            features = [*features, "with a result before all optimizer states"]
+        checksums = [
+            compute_checksum(result.updates[index]) if index in result.updates else checksum
+            for index, checksum in enumerate(result.owner_checksums)
+            if checksum
+        ]
         content = {
-            "checksums": [xxhash.xxh3_128_hexdigest(update) for update in updates if len(update)],
+            "checksums": [checksum.hex() for checksum in checksums],
             "features": features,
         }
         save_observation(channel.version, f"{channel._record.epoch}-{channel.rank}.result", content)
@@ -103,16 +113,31 @@ def install_observer(directory: Path, sample_interval: int) -> None:
     StepProposer.run, RoundAttempt.collect_result = observe_computation, observe_result
 
 
-def install_backlog(trigger_path: Path) -> None:
+def install_backlog(backlog_path: Path, stream_path: Path) -> None:
     has_backlog, reduce_tile = StepScheduler.has_backlog, EngineTrainer.reduce_tile
 
     async def reduce_tile_slowly(*arguments):
-        if trigger_path.exists():
+        if backlog_path.exists() or stream_path.exists():
             await asyncio.sleep(0.2)
         return await reduce_tile(*arguments)
 
-    EngineTrainer.reduce_tile = reduce_tile_slowly
-    StepScheduler.has_backlog = lambda *arguments: trigger_path.exists() or has_backlog(*arguments)
+    def report_backlog(scheduler, round_count, *arguments):
+        is_busy = round_count == _BUSY_ROUNDS and stream_path.exists()
+        return is_busy or backlog_path.exists() or has_backlog(scheduler, round_count, *arguments)
+
+    EngineTrainer.reduce_tile, StepScheduler.has_backlog = reduce_tile_slowly, report_backlog
+
+
+def install_state_delay(trigger_path: Path) -> None:
+    store_states = UpdateBroadcast._store_states
+
+    async def store_states_slowly(broadcast):
+        if trigger_path.exists() and broadcast._channel.rank != broadcast._channel.coordinator_rank:
+            await broadcast._is_staged.wait()
+            await asyncio.sleep(0.5)
+        await store_states(broadcast)
+
+    UpdateBroadcast._store_states = store_states_slowly
 
 
 def install_history_delay(trigger_path: Path) -> None:
@@ -142,6 +167,7 @@ if __name__ == "__main__":
     output_directory = Path(sys.argv.pop(1))
     install_observer(output_directory, int(sys.argv.pop(1)))
     install_history_delay(output_directory / "delay-history")
-    install_backlog(output_directory / "backlog")
+    install_backlog(output_directory / "backlog", output_directory / "stream")
+    install_state_delay(output_directory / "delay-states")
     install_commit_delay(output_directory / "delay-commits")
     sys.exit(run_splittune())

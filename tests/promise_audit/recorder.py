@@ -81,7 +81,7 @@ class Recorder:
         """POST body, or GET if it is None. summary replaces body in the record."""
         exchange = Exchange(credential["id"], path, url, summary or body or {}, time.monotonic())
         self.record.exchanges.append(exchange)
-        encoding = "msgpack" if credential["role"] == "device" else "json"
+        encoding = "json" if credential["role"] == "operator" else "msgpack"
         headers = {
             "Authorization": f"Bearer {credential['token']}",
             "Content-Type": f"application/{encoding}",

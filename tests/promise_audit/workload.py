@@ -47,10 +47,15 @@ class Workload:
         self.devices = [self.build_device(index) for index in (*range(device_count), 0, 1)]  # Two clones.
         coroutines = [device.run_steps(step_seconds, self._stop) for device in self.devices]
         coroutines += [self._run_device_process(device_id) for device_id in process_ids]
+        factor = max(1, len(self.deployment.urls) // 8)  # One process sends all reads.
         for url in self.deployment.urls:
-            coroutines.append(self._read_repeatedly(url, "version", 0.1))
-            coroutines.append(self._read_repeatedly(url, "checkpoint", checkpoint_seconds))
+            coroutines.append(self._read_repeatedly(url, "version", 0.1 * factor))
+            coroutines.append(self._read_repeatedly(url, "checkpoint", checkpoint_seconds * factor))
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+
+    def start_device(self, credential: dict) -> None:
+        device = AuditDevice(self.recorder, self.bundle, credential, self.deployment.urls, self.rng.random())
+        self._tasks.append(asyncio.create_task(device.run_steps(1.0, self._stop)))
 
     async def stop_clients(self) -> None:
         self._stop.set()
