@@ -216,6 +216,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0301 Qwen2.5, Qwen3 and Mistral from the one definition](0301-qwen-and-mistral.md)
 - [0302 Users' files: what to read, and what to refuse](0302-users-files.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
 - [0303 The automatic pin, and shared credentials](0303-automatic-pin-and-shared-credentials.md). *Partly superseded by [1380](1380-generations-of-checkpoints.md).*
+- [1840 Exports for llama.cpp, and with 16-bit weights](1840-gguf-export.md)
 
 ## Large models
 

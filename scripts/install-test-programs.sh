@@ -17,7 +17,7 @@ extract_packages() (
 )
 
 # Usage: install_in_venv CONDA_PACKAGE 'DEBIAN_PACKAGE...' PROGRAM... Needs no root access.
-# An empty CONDA_PACKAGE selects Debian's packages.
+# An empty CONDA_PACKAGE selects Debian's packages. No DEBIAN_PACKAGE means that Debian 12 has none.
 install_in_venv() (
     conda_package=$1 debian_packages=$2 prefix=$PWD/.venv/$3
     shift 2
@@ -25,7 +25,7 @@ install_in_venv() (
     if [ -n "$conda_package" ] && conda=$(command -v micromamba || command -v mamba || command -v conda); then
         "$conda" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$conda_package"
         binaries=$prefix/bin
-    elif has_programs apt-get; then
+    elif [ -n "$debian_packages" ] && has_programs apt-get; then
         extract_packages "$debian_packages" "$prefix"
         binaries=$prefix/usr/bin
         [ -e "$binaries/$1" ] || binaries=$prefix/usr/sbin
@@ -50,6 +50,7 @@ install_in_system() {
 install_in_venv etcd 'etcd-server etcd-client' etcd etcdctl
 install_in_venv '' prometheus prometheus promtool # conda-forge's package has no promtool.
 install_in_venv '' nginx nginx
+install_in_venv 'llama.cpp=*=cpu*' '' llama-server llama-completion
 install_in_system 'liblua5.3-0 libopentracing-c-wrapper0' haproxy # Only its libraries.
 has_programs haproxy || [ "$(id -u)" != 0 ] || install_in_venv '' haproxy haproxy
 install_in_system 'chromium chromium-driver' chromium chromedriver

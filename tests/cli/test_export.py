@@ -17,6 +17,7 @@ from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
 from splittune.model.families import convert_to_canonical
 from splittune.model.job_weights import load_base_weights
+from splittune.model.preparation.export_dtype import get_dtype_name
 from splittune.operations.client import OperatorClient
 from splittune.protocol.access import read_access_rules
 from splittune.protocol.control import SetAccessConfirmed, SetRevoked, SetSiteLimit
@@ -115,6 +116,17 @@ def test_checkpoint_pin_and_export_have_the_live_weights(tmp_path, pool, client,
     check_export("average", average, "--pinned", "--weights=average")
 
 
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_dtype_rounds_every_weight(tmp_path, pool, dtype):
+    assert run_export(pool.job, pool, tmp_path / "model", f"--dtype={get_dtype_name(dtype)}") == 0
+
+    expected = {name: weight.to(dtype).float() for name, weight in load_base_weights(pool.job).items()}
+    torch.testing.assert_close(load_exported_weights(tmp_path / "model"), expected, atol=0, rtol=0)
+    stored = safetensors.torch.load_file(tmp_path / "model/model.safetensors")
+    assert {tensor.dtype for tensor in stored.values()} == {dtype}
+    assert transformers.AutoConfig.from_pretrained(tmp_path / "model").dtype == dtype
+
+
 def test_downloaded_checkpoint_has_no_name_that_a_crash_could_leave(tmp_path, pool, monkeypatch):
     listings, stream_body = [], OperatorClient.stream_body
 
@@ -132,9 +144,10 @@ def test_invalid_export_names_the_cause_and_writes_nothing(tmp_path, pool, capsy
     for argument, message in (
         ("--device-id=unknown", "device_id='unknown' has no acked step"),
         ("--pinned", "pinned"),
+        ("--format=gguf --adapter-for=base", "omit --adapter-for"),
         (f"--output-directory={pool.job.path}", "is not empty"),
     ):
-        assert run_export(pool.job, pool, tmp_path / "model", argument) != 0
+        assert run_export(pool.job, pool, tmp_path / "model", *argument.split()) != 0
         assert message in capsys.readouterr().err
         assert not (tmp_path / "model").exists()
 

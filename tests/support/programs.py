@@ -8,7 +8,7 @@ from typing import NoReturn
 
 import pytest
 
-FULL_EXTRA_PACKAGES = {"huggingface_hub", "onnx", "torch", "transformers"}
+FULL_EXTRA_PACKAGES = {"gguf", "huggingface_hub", "onnx", "torch", "transformers"}
 
 
 def skip_outside_ci(reason: str) -> NoReturn:

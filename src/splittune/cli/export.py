@@ -1,4 +1,4 @@
-"""Save a running pool's model as a directory that Transformers loads."""
+"""Save a running pool's model for Transformers or llama.cpp."""
 
 import argparse
 import logging
@@ -23,6 +23,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
     parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
+    parser.add_argument(
+        "--format", choices=("transformers", "gguf"), default="transformers", help="gguf is for llama.cpp"
+    )
+    parser.add_argument(
+        "--dtype",
+        choices=("float32", "float16", "bfloat16"),
+        default="float32",
+        help="the type of the stored weights; a 16-bit type rounds them, and halves the size",
+    )
     content = parser.add_mutually_exclusive_group()
     content.add_argument("--device-id", help="export this device's front instead of the base front")
     content.add_argument(
@@ -45,6 +54,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     import msgspec
+    import torch
 
     from splittune.common.staging import check_directory_is_empty
     from splittune.device.replay.front import replay_front
@@ -59,6 +69,14 @@ def run_command(arguments: argparse.Namespace) -> int:
     check_directory_is_empty("output_directory", arguments.output_directory)
     require_checksums(job)
     verify_job_files(job)
+    write_export = write_model
+    if arguments.format == "gguf":
+        if arguments.adapter_for is not None:
+            raise InvalidInputError("--format gguf merges the adapters into the model; omit --adapter-for")
+        from splittune.model.preparation.gguf_export import check_gguf_export, write_gguf
+
+        check_gguf_export(job)
+        write_export = write_gguf
     if arguments.adapter_for is not None:
         check_adapter_base(job, arguments.adapter_for)
     # The system's temporary directory may be in memory, and the checkpoint is as large as the model.
@@ -81,11 +99,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     if arguments.pinned or arguments.checkpoint:  # A successor inherits the current budget.
         checkpoint = msgspec.structs.replace(checkpoint, budget_changes=current.budget_changes)
     source = ExportSource.from_version(checkpoint, kind)
+    dtype = getattr(torch, arguments.dtype)
     if arguments.adapter_for is None:
-        write_model(job, back_weights, output_directory, front.weights, source)
+        write_export(job, back_weights, output_directory, front.weights, source, dtype)
     else:
         trained = convert_trained_weights(job, back_weights)
-        write_adapter(job, trained, output_directory, arguments.adapter_for, source)
+        write_adapter(job, trained, output_directory, arguments.adapter_for, source, dtype)
     try:
         write_access_rules(job.secrets_directory, access_rules)
     except OSError as error:  # The job directory may be read-only.

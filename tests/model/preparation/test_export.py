@@ -220,6 +220,17 @@ def test_prepare_refuses_what_export_would_refuse(tmp_path, monkeypatch):
     assert list(tmp_path.glob("job/*")) == []
 
 
+def test_weight_that_would_overflow_its_dtype_is_refused(tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    back_weights = load_file(job.back_weights_path)
+    back_weights["head.weight"][3, 4] = -1e5
+
+    with pytest.raises(InvalidInputError, match=r"head.weight has .* 1e\+05, which dtype=float16 cannot"):
+        write_model(job, back_weights, tmp_path / "model", dtype=torch.float16)
+
+    assert not (tmp_path / "model").exists()
+
+
 def test_example_in_the_model_card_reproduces_evaluate(tmp_path):
     job = copy_tiny_job(tmp_path / "job")
     card = ModelCard.load(export_base_model(job, tmp_path / "model") / "README.md")

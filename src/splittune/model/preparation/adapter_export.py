@@ -13,6 +13,7 @@ from splittune.job.adapters import get_factor_names
 from splittune.job.settings import JobDirectory
 from splittune.model.families import convert_tensor_from_canonical
 from splittune.model.preparation import source_model
+from splittune.model.preparation.export_dtype import round_tensor
 from splittune.model.preparation.export_source import ExportSource, write_export_source
 from splittune.model.preparation.job_upgrade import compare_architecture, compare_weights
 from splittune.model.tensor_files import TensorReader
@@ -47,10 +48,16 @@ def check_adapter_base(job: JobDirectory, model: str) -> None:
 
 
 def write_adapter(
-    job: JobDirectory, trained: dict[str, Tensor], output_directory: Path, model: str, source: ExportSource
+    job: JobDirectory,
+    trained: dict[str, Tensor],
+    output_directory: Path,
+    model: str,
+    source: ExportSource,
+    dtype: torch.dtype = torch.float32,
 ) -> None:
     """Write a LoRA adapter with the back's biases and norms. Call `check_adapter_base` first."""
     settings, config = job.load_settings(), source_model.load_config(str(job.huggingface_directory))
+    trained = {name: round_tensor(name, tensor, dtype) for name, tensor in trained.items()}
     tensors: dict[str, Tensor] = {}
     adapted_modules: list[str] = []
     saved_modules: set[str] = set()

@@ -25,8 +25,9 @@ from splittune.model.families import (
 from splittune.model.job_weights import load_front_weights
 from splittune.model.preparation.adapter_export import merge_adapters
 from splittune.model.preparation.base_model import read_base_model, write_base_model
+from splittune.model.preparation.export_dtype import round_tensor
 from splittune.model.preparation.export_source import ExportSource, write_export_source
-from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_model_card
+from splittune.model.preparation.model_card import MODEL_CARD_NAME, build_transformers_card
 from splittune.model.preparation.source_model import (
     SourceTokenizer,
     get_token_text,
@@ -36,7 +37,7 @@ from splittune.model.preparation.source_model import (
     update_json_file,
 )
 from splittune.model.preparation.start_token import set_start_token
-from splittune.model.preparation.token_options import list_token_ids
+from splittune.model.preparation.token_options import Options, list_token_ids
 
 NamedArrays = Mapping[str, Tensor] | Mapping[str, npt.NDArray[np.float32]]
 
@@ -47,28 +48,36 @@ def write_model(
     output_directory: Path,
     front_weights: NamedArrays | None = None,
     source: ExportSource | None = None,
+    dtype: torch.dtype = torch.float32,
 ) -> None:
     """Write the unsplit model, its tokenizer and a model card, replacing files of the same names.
 
     back_weights holds the trained weights, whose adapters are merged. front_weights holds the blocks of one
     device's front; None selects the base front.
     """
-    settings = job.load_settings()
-    architecture = settings.architecture
-    weights = load_front_weights(job)
-    weights |= merge_adapters(job, convert_trained_weights(job, back_weights))
-    if front_weights is not None:
-        front_shapes = architecture.get_block_shapes(range(settings.cut_layer))
-        weights |= _convert_arrays("front_weights", front_weights, front_shapes)
-
+    weights = join_weights(job, back_weights, front_weights)
+    for name, tensor in weights.items():
+        weights[name] = round_tensor(name, tensor, dtype)
     model = _build_empty_model(job)
     model.load_state_dict(convert_from_canonical(model.config, weights), assign=True)
     transformers.logging.disable_progress_bar()
     with stage_directory(output_directory, transformers.CONFIG_NAME) as staging_directory:
         model.save_pretrained(staging_directory)
-        _write_description(job, model.config, staging_directory)
+        _write_description(job, model.config, staging_directory, dtype)
         if source is not None:
             write_export_source(staging_directory, source)
+
+
+def join_weights(
+    job: JobDirectory, back_weights: NamedArrays, front_weights: NamedArrays | None
+) -> dict[str, Tensor]:
+    """Return the canonical weights of the unsplit model."""
+    settings = job.load_settings()
+    weights = load_front_weights(job) | merge_adapters(job, convert_trained_weights(job, back_weights))
+    if front_weights is not None:
+        front_shapes = settings.architecture.get_block_shapes(range(settings.cut_layer))
+        weights |= _convert_arrays("front_weights", front_weights, front_shapes)
+    return weights
 
 
 def convert_trained_weights(job: JobDirectory, back_weights: NamedArrays) -> dict[str, Tensor]:
@@ -83,19 +92,31 @@ def check_export(job: JobDirectory) -> None:
             model = _build_empty_model(job)
             model.config.save_pretrained(directory)
             model.generation_config.save_pretrained(directory)
-            _write_description(job, model.config, Path(directory))
+            _write_description(job, model.config, Path(directory), torch.float32)
         except (ValueError, TypeError, StrictDataclassError) as error:
             reason = " ".join(str(error).split())
             raise InvalidInputError(f"Transformers could not export the trained model: {reason}") from error
 
 
-def _build_empty_model(job: JobDirectory) -> Any:
-    """Return the job's model without weights. It stops at the end of a note, and at its own stop tokens."""
+def build_export_config(job: JobDirectory) -> ModelConfig:
+    """Return the configuration of a model that stops at the end of a note, and at its own stop tokens."""
     start_id, end_id = job.load_settings().build_manifest().delimiters
     config = load_config(str(job.huggingface_directory))
     config.bos_token_id, config.eos_token_id = start_id, _merge_stop_ids(config.eos_token_id, end_id)
     if hasattr(config, "is_causal"):  # Training is causal, also in a job that 0.1.0 prepared with false.
         config.is_causal = True
+    return config
+
+
+def build_generation_options(job: JobDirectory, config: ModelConfig) -> Options:
+    options = load_generation_options(str(job.huggingface_directory))
+    options["bos_token_id"] = config.bos_token_id
+    options["eos_token_id"] = _merge_stop_ids(options.get("eos_token_id"), config.eos_token_id)
+    return options
+
+
+def _build_empty_model(job: JobDirectory) -> Any:
+    config = build_export_config(job)
     with torch.device("meta"):  # Only eager attention is valid with every option, such as output_attentions.
         return transformers.AutoModelForCausalLM.from_config(config, attn_implementation="eager")
 
@@ -105,23 +126,19 @@ def _merge_stop_ids(*values: int | list[int] | None) -> int | list[int]:
     return stop_ids if len(stop_ids) > 1 else stop_ids[0]
 
 
-def _write_description(job: JobDirectory, config: ModelConfig, directory: Path) -> None:
+def _write_description(job: JobDirectory, config: ModelConfig, directory: Path, dtype: torch.dtype) -> None:
     """Add the tokenizer and the model card, and complete the configuration files in directory."""
-    settings = job.load_settings()
-    tokenizer = _build_tokenizer(job, config)
+    tokenizer = build_export_tokenizer(job, config)
     tokenizer.save_pretrained(directory)
     if base_model := read_base_model(job.huggingface_directory):
         write_base_model(directory, base_model)
-    model_card = build_model_card(settings, config.model_type, tokenizer, base_model)
+    model_card = build_transformers_card(job, config.model_type, tokenizer, dtype)
     (directory / MODEL_CARD_NAME).write_text(model_card, encoding="utf-8")
-    options = load_generation_options(str(job.huggingface_directory))
-    options["bos_token_id"] = config.bos_token_id
-    options["eos_token_id"] = _merge_stop_ids(options.get("eos_token_id"), config.eos_token_id)
-    update_json_file(directory / GENERATION_CONFIG_NAME, options)
+    update_json_file(directory / GENERATION_CONFIG_NAME, build_generation_options(job, config))
     update_json_file(directory / transformers.CONFIG_NAME, list_transformers_4_options(config))
 
 
-def _build_tokenizer(job: JobDirectory, config: ModelConfig) -> SourceTokenizer:
+def build_export_tokenizer(job: JobDirectory, config: ModelConfig) -> SourceTokenizer:
     """Return the job's tokenizer, changed to start each text with config.bos_token_id as training does."""
     source = load_tokenizer(str(job.huggingface_directory), vocabulary_size=None, texts=())
     source.start_token = get_token_text(source.tokenizer, config.bos_token_id)

@@ -15,7 +15,7 @@ from tokenizers import Tokenizer, pre_tokenizers
 from splittune.common.errors import InvalidInputError
 
 _ENCODE_BATCH_SIZE = 10_000
-_SENTENCEPIECE_SPACE = "\u2581"
+SENTENCEPIECE_SPACE = "\u2581"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,7 +60,7 @@ def _list_byte_tokens(definition: Mapping[str, Any]) -> set[str]:
     model = definition["model"]
     if model["type"] == "BPE" and not (model["continuing_subword_prefix"] or model["end_of_word_suffix"]):
         if model["byte_fallback"]:
-            return {f"<0x{value:02X}>" for value in range(256)} | {_SENTENCEPIECE_SPACE}
+            return {f"<0x{value:02X}>" for value in range(256)} | {SENTENCEPIECE_SPACE}
         stages = list_stages(definition["pre_tokenizer"], "pretokenizers")
         if any(stage["type"] == "ByteLevel" for stage in stages):
             return set(pre_tokenizers.ByteLevel.alphabet())
