@@ -303,7 +303,7 @@ def run_schedule(seed):
         simulation.free_bytes |= dict.fromkeys(simulation.names[:: 1 + seed % 19 % 2], 0)
         simulation.fault_counts["schedules with little free space"] += 1
     simulation.has_note_keys = seed % 23 < 16
-    simulation.has_instant_pings = seed < 800
+    simulation.has_instant_pings = False
     simulation.step_seconds = 0.02 if len(simulation.acks) > 4 else 0.0
 
     async def inject_faults():

@@ -147,9 +147,8 @@ def test_devices_of_a_failed_server_spread_by_speed():
     simulation.remove_servers(["1"])
     result = simulation.run_for(10)
     assert not result.refusal_counts[RefusalCause.OVERLOADED]
-    assert result.refusal_counts.total() < 0.03 * len(
-        result.latencies
-    )  # These steps move to the other server.
+    assert result.refusal_counts.total() < 0.025 * len(result.latencies)  # They move to the other server.
+    assert result.on_time_fraction >= 0.84  # Without such moves, 0.83.
     result = simulation.run_for(20)
     assert not result.refusal_counts
     assert result.busy_seconds["0"] == pytest.approx(result.busy_seconds["2"], rel=0.15)
@@ -166,10 +165,12 @@ def test_busy_servers_together_do_not_oversubscribe_a_new_one():
     assert result.handshake_counts["23"] < 2 * 100 * INTERVAL_SECONDS
 
 
-def test_server_that_devices_cannot_reach_is_only_probed():
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_server_that_devices_cannot_reach_is_only_probed(is_warm):
     simulation = SchedulingSimulation(SPEEDS)
     simulation.add_devices(0.4 * CAPACITY * INTERVAL_SECONDS, urls=["0", "1"])
-    simulation.warm_up_servers()
+    if is_warm:
+        simulation.warm_up_servers()
     simulation.unreachable_urls.add("2")
     simulation.run_for(10)
     assert 1 <= simulation.run_for(30).unreachable_redirect_count <= 6
@@ -387,6 +388,7 @@ def test_one_slow_server_makes_no_other_refuse_steps():
     result = simulation.run_for(12)
     assert not result.refusal_counts[RefusalCause.OVERLOADED]
     assert result.refusal_counts.total() - result.server_refusal_counts["0"] < 50
+    assert result.refusal_counts.total() < 0.025 * len(result.latencies)  # They move to another server.
     assert result.on_time_fraction >= 0.98
     assert simulation.run_for(10).on_time_fraction >= 0.99
 
