@@ -21,6 +21,15 @@ def add_device_selection(parser: argparse.ArgumentParser) -> None:
     add_device_list_arguments(parser, uses_sites=False)
 
 
+def add_known_device_selection(parser: argparse.ArgumentParser) -> None:
+    add_device_selection(parser)
+    parser.add_argument(
+        "--allow-unknown-device",
+        action="store_true",
+        help="accept ids that the pool does not know, such as those enrolled after its backup",
+    )
+
+
 def get_selected_ids(arguments: argparse.Namespace) -> list[str]:
     from splittune.cli._device_list import read_device_ids
 
@@ -37,12 +46,15 @@ def get_known_id_batches(client: "OperatorClient", arguments: argparse.Namespace
     from splittune.operations.enrollment import read_enrolled_device_ids, split_device_ids
 
     batches = list(split_device_ids(get_selected_ids(arguments)))
+    if arguments.allow_unknown_device:
+        return batches
     enrolled_ids = set(read_enrolled_device_ids(SecretsDirectory(arguments.credential.parent)))
     unseen_ids = [device_id for batch in batches for device_id in client.find_unseen_devices(batch)]
     if unknown_ids := [device_id for device_id in unseen_ids if device_id not in enrolled_ids]:
         raise InvalidInputError(
             f"{len(unknown_ids):,} of the ids match no enrolled device, so nothing was changed: "
-            + describe_unknown_ids(unknown_ids, enrolled_ids)
+            f"{describe_unknown_ids(unknown_ids, enrolled_ids)}. If they enrolled after the pool's backup or "
+            "`prepare`, pass --allow-unknown-device"
         )
     return batches
 

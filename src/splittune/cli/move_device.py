@@ -2,7 +2,7 @@
 
 import argparse
 
-from splittune.cli._device_selection import add_device_selection, get_known_id_batches
+from splittune.cli._device_selection import add_known_device_selection, get_known_id_batches
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.cli._sites import check_site_is_known
 from splittune.common.names import normalize_name
@@ -10,7 +10,7 @@ from splittune.protocol.enrollment import MoveDevices
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add_device_selection(parser)
+    add_known_device_selection(parser)
     parser.add_argument("--site", type=normalize_name, required=True, help="the devices' new site")
     parser.add_argument(
         "--allow-unknown-site", action="store_true", help="accept a site of which no device is known yet"

@@ -2,13 +2,13 @@
 
 import argparse
 
-from splittune.cli._device_selection import add_device_selection, get_known_id_batches
+from splittune.cli._device_selection import add_known_device_selection, get_known_id_batches
 from splittune.cli._operator import add_operator_arguments, open_client, print_result
 from splittune.protocol.enrollment import ResetDevices
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add_device_selection(parser)
+    add_known_device_selection(parser)
     add_operator_arguments(parser)
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from splittune.cli.main import main
 from splittune.common.credentials import read_credential
+from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, DeviceOptions, RejectedError
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
@@ -147,6 +148,24 @@ def test_later_enrollments_count_and_are_reset_with_their_token(pool, tmp_path, 
 
         replacement = issue_token(new_pool, "replacement.json", len(tokens))
         assert [train_device(new_pool, replacement, name) for name in tokens] == [1] * len(tokens)
+
+
+def test_reset_after_a_restore_covers_a_credential_that_was_renewed_many_times(pool, tmp_path):
+    save_output(pool, "backup", tmp_path / "backup")
+    credential = SecretsDirectory(pool.job.secrets_directory).issue_credential("renewed", "north")
+    with Device(pool.urls, credential, tmp_path / "device") as device:
+        for _ in range(40):
+            device.renew_credential()
+
+    with start_restored_pool(pool, tmp_path / "backup") as restored:
+        assert run_cli(restored, "reset-device", "--device-id=renewed") == 1
+        assert run_cli(restored, "reset-device", "--device-id=renewed", "--allow-unknown-device") == 0
+        assert run_cli(restored, "confirm-access") == 0
+        with (
+            Device(restored.urls, credential, tmp_path / "device", ["bin empty"]) as device,
+            pytest.raises(RejectedError, match=r"replaced|reset"),
+        ):
+            device.train(1)
 
 
 def test_exported_model_contains_no_device_id(pool, tmp_path):

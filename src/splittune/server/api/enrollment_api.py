@@ -75,7 +75,7 @@ def normalize_enrollment_command(command: EnrollmentCommand) -> EnrollmentComman
     if isinstance(command, AddEnrollmentToken | RevokeEnrollmentToken):
         command = replace(command, token_id=parse_name("token_id", command.token_id))
     if isinstance(command, RevokeEnrollmentToken | ResetDevices):
-        command = replace(command, min_generation=int(time.time()))
+        command = replace(command, min_generation=_get_min_generation())
     if isinstance(command, AddEnrollmentToken):
         for name, maximum in (("device_limit", MAX_DEVICE_LIMIT), ("expiry_seconds", _MAX_EXPIRY_SECONDS)):
             if not 1 <= (value := getattr(command, name)) <= maximum:
@@ -166,7 +166,12 @@ class EnrollmentApi:
     async def _commit_claims(self) -> None:
         claims, self._pending_claims = self._pending_claims, []
         async with asyncio.timeout(self._services.settings.pool.get_request_timeout_seconds()):
-            await self._services.member.execute_command(GrantClaims(claims, int(time.time())))
+            await self._services.member.execute_command(GrantClaims(claims, _get_min_generation()))
+
+
+def _get_min_generation() -> int:
+    """Return the Unix time in milliseconds, which exceeds the generations that a restored pool lacks."""
+    return time.time_ns() // 1_000_000  # Each renewal adds at least 1, and several fit in a second.
 
 
 def _hash_secret(secret: bytes) -> bytes:
