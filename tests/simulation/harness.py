@@ -10,6 +10,7 @@ from splittune.protocol.durability import DEFAULT_POOL_POLICY
 from splittune.protocol.identifiers import EMPTY_CHAIN_HASH, extend_chain_hash, hash_payload
 from splittune.protocol.messages import NOTE_KEY_SIZE_BYTES, Ack, Rejection, RejectionCause, StepPayload
 from splittune.protocol.operator import ShrinkRequest
+from splittune.protocol.steering import get_setting_values
 from splittune.protocol.step_records import build_ack, get_parent_versions
 from splittune.replication.formats.pool_record import POOL_KEY, PoolRecord, decode_record, encode_record
 from splittune.replication.formats.round_log import EntryKind, LogEntry
@@ -19,6 +20,7 @@ from tests.simulation.copy_checks import check_copy_counts_forever
 from tests.simulation.event_loop import CURRENT_PROCESS, VirtualTimeLoop
 from tests.simulation.ports import (
     NON_FINITE_ACTIVATIONS,
+    RATE_NAME,
     TILE_COUNT,
     DiskImage,
     SimulatedDisk,
@@ -270,6 +272,9 @@ class Simulation:
         if name not in self.processes or not self.processes[name].is_alive:
             self.processes[name] = Process(self, name)
 
+    def add_client(self, coroutine):
+        self._client_tasks.append(asyncio.create_task(coroutine))
+
     def stop_clients(self):
         for task in self._client_tasks:
             task.cancel()
@@ -419,7 +424,7 @@ class Simulation:
             )
             assert committed[: len(acks)] == acks, "P1: an acked step is lost or changed"
         assert sorted(records["scored_version"]) == list(records["scored_version"]), "P4: a version decreases"
-        expected_weights = self._replay_records(records, version)
+        expected_weights = self._replay_records(records, version, processes[0].member.ledger)
         assert all(weights == expected_weights[version] for weights in final_weights), "P1: wrong weights"
         assert all(weights == expected_weights[v] for v, weights in self.checkpoints), "P4: torn checkpoint"
 
@@ -427,10 +432,12 @@ class Simulation:
         expected_keys = [self.note_keys.get(value, b"") for value in steps.records["payload_hash"].tolist()]
         assert steps.list_note_keys() == expected_keys, "a step has other note keys than its upload"
 
-    def _replay_records(self, records, final_version):
+    def _replay_records(self, records, final_version, ledger=None):
         """Return the expected weights of every version, checking each scalar on the way."""
         weights_by_version = [[(0, 0)] * TILE_COUNT]
         states = [0] * TILE_COUNT
+        changes, reverts = (ledger.setting_changes, ledger.reverts) if ledger else ((), ())
+        checkpoint_versions = {revert.version: revert.checkpoint_version for revert in reverts}
         for version in range(final_version):
             weights, gradients = weights_by_version[-1], [0] * TILE_COUNT
             for record in records[get_parent_versions(records) == version]:
@@ -444,8 +451,13 @@ class Simulation:
                     == scored_version - ticket_version
                     <= self.settings.max_staleness_versions
                 ), "P5"
+                assert scored_version + 1 not in checkpoint_versions, "P1: gradient of discarded weights"
                 gradients = [total + compute_gradient(activations, i) for i, total in enumerate(gradients)]
-            if any(gradients):
+            if version + 1 in checkpoint_versions:
+                states = [0] * TILE_COUNT
+                weights = [(0, b) for _, b in weights_by_version[checkpoint_versions[version + 1]]]
+            elif any(gradients):
+                gradients = [g * get_setting_values(changes, version).get(RATE_NAME, 1) for g in gradients]
                 states = [state + g for state, g in zip(states, gradients, strict=True)]
                 weights = [(a + g, b + s) for (a, b), g, s in zip(weights, gradients, states, strict=True)]
             weights_by_version.append(weights)

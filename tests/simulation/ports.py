@@ -35,7 +35,9 @@ CRASH_POINTS = [
     *("delete round", "delete snapshot", "read round", "before swap", "after swap", "apply", "import"),
     *("stage", "overlapped compute", "overlapped stage", "discard"),
 ]
+RATE_NAME = "training.learning_rate"  # An integer factor of the gradients.
 _PAIR = struct.Struct("<qq")
+_REPLACEMENT = struct.Struct("<q")
 _decoder = msgspec.msgpack.Decoder(Envelope)
 
 
@@ -47,14 +49,23 @@ def compute_scalar(activations, weights):
     return float(zlib.crc32(activations + repr(weights).encode()) % (1 << 20))
 
 
+def build_replacement(tile):
+    """Return the update that gives a tile the weights of tile, and the initial optimizer state."""
+    return _REPLACEMENT.pack(tile[1])
+
+
 def add_update(tile, update):
+    if len(update) == _REPLACEMENT.size:
+        return 0, *_REPLACEMENT.unpack(update)
     return tuple(map(sum, zip(tile, _PAIR.unpack(update), strict=True))) if update else tile
 
 
 def add_staged_update(tile, update):
     """Like `add_update`, without reading the optimizer state, which may not have arrived."""
-    gradient = _PAIR.unpack(update)[0] if update else 0
-    return add_update(tile, update and _PAIR.pack(gradient, tile[0] + gradient))
+    if len(update) == _PAIR.size:
+        gradient, _ = _PAIR.unpack(update)
+        update = _PAIR.pack(gradient, tile[0] + gradient)
+    return add_update(tile, update)
 
 
 class SimulatedTrainer:
@@ -171,10 +182,11 @@ class SimulatedTrainer:
 
     async def reduce_tile(self, version, tile_index, gradients, progress):
         state, _ = await self._read_tile(version, tile_index)
-        if last_update := self.staged_updates.get((version, tile_index)):
+        if len(last_update := self.staged_updates.get((version, tile_index), b"")) == _PAIR.size:
             _, state = _PAIR.unpack(last_update)
         await self.process.sleep(0.01)
         gradient = sum(int.from_bytes(value, "little") for value in gradients)
+        gradient *= progress.setting_values.get(RATE_NAME, 1)
         return _PAIR.pack(gradient, state + gradient)
 
     async def advance_tiles(self, deltas):

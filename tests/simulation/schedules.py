@@ -1,4 +1,7 @@
-"""Random fault schedules. Usage: python -m tests.simulation.schedules FIRST_SEED COUNT [--workers N]."""
+"""Random fault schedules. Usage: python -m tests.simulation.schedules FIRST_SEED COUNT [--workers N].
+
+With --steering, an operator also changes a setting and reverts throughout each schedule.
+"""
 
 import argparse
 import asyncio
@@ -7,6 +10,7 @@ import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 from itertools import combinations, permutations, product
 from unittest import mock
 
@@ -17,6 +21,7 @@ from splittune.replication.state.statistics import TrainingStatistics
 from tests.simulation.harness import Simulation
 from tests.simulation.ports import CRASH_POINTS
 from tests.simulation.rollbacks import abandon_history, return_abandoned_server
+from tests.simulation.steering import Operator
 from tests.support.history import use_small_segments
 
 _PROGRESS_INTERVAL_COUNT = 250
@@ -283,7 +288,7 @@ def use_small_groups(group_size):
     return mock.patch.multiple(exchange_plan, _MAX_UNGROUPED_MEMBER_COUNT=0, _GROUP_SIZE=group_size)
 
 
-def run_schedule(seed):
+def run_schedule(seed, has_steering=False):
     """Inject overlapping faults, let them end, and check every promise and that training continues."""
     simulation = Simulation(
         seed,
@@ -313,6 +318,9 @@ def run_schedule(seed):
             simulation.fault_counts["abandoned histories"] += 1
             await abandon_history(simulation, rng.randint(1, 3))
             returning = asyncio.create_task(return_abandoned_server(simulation, rng.random() * 10))
+        operator = Operator(simulation)
+        if has_steering:
+            simulation.add_client(operator.steer_forever())
         await asyncio.sleep(rng.random() * 4)
         faults = rng.choices(FAULTS, k=rng.randint(2, 7)) + rng.choices(SLOWDOWNS, k=rng.randint(0, 2))
         faults += [throttle_disks] * rng.randint(0, 2)
@@ -343,6 +351,8 @@ def run_schedule(seed):
         if seed // 400 % 2 and can_lose_any_server(simulation) and rng.random() < 0.5:
             await check_progress_during_fault(simulation)
         await simulation.check_promises()
+        if has_steering:
+            operator.check_ledger(simulation.processes["s0"].member.ledger)
 
     # With small segments, the faults also hit the deletion and the repair of the step history's copies.
     # In every second block of 1,600 seeds, four servers are enough to use relays.
@@ -355,11 +365,11 @@ def run_schedule(seed):
     return simulation
 
 
-def count_outcomes(seed):
+def count_outcomes(seed, has_steering):
     try:
         # No round and no check reads the statistics, which take a tenth of the time.
         with mock.patch.object(TrainingStatistics, "add_round", lambda *_: None):
-            simulation = run_schedule(seed)
+            simulation = run_schedule(seed, has_steering)
     except Exception as error:
         print(f"seed {seed}: {error!r}", flush=True)
         return Counter(failed_schedules=1)
@@ -374,11 +384,13 @@ def main():
     parser.add_argument("first_seed", type=int)
     parser.add_argument("count", type=int)
     parser.add_argument("--workers", type=int)
+    parser.add_argument("--steering", action="store_true")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     totals = Counter()
     with ProcessPoolExecutor(arguments.workers, initializer=logging.disable) as executor:
-        for count, outcomes in enumerate(executor.map(count_outcomes, seeds, chunksize=5), 1):
+        run_seed = partial(count_outcomes, has_steering=arguments.steering)
+        for count, outcomes in enumerate(executor.map(run_seed, seeds, chunksize=5), 1):
             totals += outcomes
             if count % _PROGRESS_INTERVAL_COUNT == 0:
                 print(f"{count} schedules, {totals['failed_schedules']} failed", flush=True)

@@ -20,6 +20,19 @@ def test_promises_hold_under_random_faults(first_seed):
     assert any(name.startswith("crash at") for name in fault_counts)
 
 
+@pytest.mark.parametrize("first_seed", [0, 25, 400, 800])
+def test_promises_hold_while_an_operator_changes_settings_and_reverts(first_seed):
+    fault_counts = Counter()
+    for seed in range(first_seed, first_seed + 15):
+        try:
+            fault_counts += run_schedule(seed, has_steering=True).fault_counts
+        except Exception as error:
+            error.add_note(f"seed={seed}")
+            raise
+
+    assert fault_counts["reverts"] >= 15 and fault_counts["settings"] >= 15
+
+
 @pytest.mark.parametrize(
     "event",
     [

@@ -91,6 +91,14 @@ def format_pool_status(status: PoolStatus) -> str:
     changes = [
         ("Setting", f"{c.name}={c.value} since version {c.version:,}") for c in status.changed_settings
     ]
+    changes += [
+        (
+            "Last revert",
+            f"version {revert.version:,} restored version {revert.checkpoint_version:,}, "
+            f"after saving version {revert.undo_version:,}",
+        )
+        for revert in status.reverts[-1:]
+    ]
     sections = [
         format_table([*summary.items(), *changes]),
         format_table([_SERVER_COLUMNS, *map(_format_server, status.servers)]),

@@ -32,7 +32,7 @@ COMMAND_GROUPS = {
     "Enroll devices": "enroll issue-enrollment-token enrollment-tokens move-device reset-device",
     "Train": "serve device",
     "Use the model": "export evaluate complete checkpoints pin",
-    "Watch and control a pool": "status pause resume set extend revoke limit-site check-removal",
+    "Watch and control a pool": "status pause resume set extend revert revoke limit-site check-removal",
     "Change a pool's durability": "set-durability shrink",
     "Manage certificates": "rotate-certificate issue-balancer-certificate issue-monitor-credential",
     "Back up and recover": "backup restore confirm-access inspect-log recover-metadata upgrade-job",

@@ -9,6 +9,9 @@ weight and decay fraction. Without them those are 1 and 0: the average equals th
 
 An update of format version 3 also carries the tile's next optimizer state. Its header has one more field, the
 matrix's size in bytes (uint32), and the state follows the matrix. Without a matrix it changes only the state.
+
+A *replacement* is format version 4 and two zero bytes, then the tile's new float32 weights, and then their
+average unless that is equal. It leaves the tile with the initial optimizer state.
 """
 
 import functools
@@ -16,6 +19,7 @@ import struct
 from typing import NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
@@ -23,6 +27,7 @@ from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Matrix, round_up
 from splittune.engine.kernels.updates import compression
 from splittune.engine.kernels.updates.encodings import INT4_GROUP_SIZE, find_max_bits
+from splittune.engine.kernels.updates.weight_tiles import REPLACING_DECAY
 from splittune.job.server_cost import LARGE_BACK_WEIGHT_COUNT
 from splittune.job.training_settings import TensorEncoding
 
@@ -35,6 +40,7 @@ _UPDATE_PREFIX = _HEADER.pack(2, 0)
 _UPDATE_HEADER = struct.Struct("<4sff")
 _STATEFUL_PREFIX = _HEADER.pack(3, 0)
 _STATEFUL_HEADER = struct.Struct("<4sffI")
+_REPLACEMENT_PREFIX = _HEADER.pack(4, 0)
 # The header stores an index into this tuple.
 ELEMENT_TYPES = (
     ElementType.INT8,
@@ -119,6 +125,13 @@ class UpdateView(NamedTuple):
     decay_fraction: float
     buffer: Buffer  # The whole update, which keeps the matrix's memory alive.
     state: Buffer = b""  # The optimizer's. An update without one leaves the tile with the initial state.
+    new_average: Matrix = ABSENT_MATRIX  # Of a replacement.
+
+    def list_operations(self) -> "list[UpdateView]":
+        """Return the updates for `weight_tiles.update_tiles`, which sets an average only from the weights."""
+        if not self.new_average.address:
+            return [self]
+        return [self._replace(matrix=self.new_average), self._replace(average_weight=0.0)]
 
 
 def build_update(
@@ -131,6 +144,15 @@ def build_update(
     if average_weight == 1 and decay_fraction == 0:
         return matrix
     return _UPDATE_HEADER.pack(_UPDATE_PREFIX, average_weight, decay_fraction) + matrix
+
+
+def build_replacement(weights: npt.NDArray[np.float32], average: npt.NDArray[np.float32]) -> Buffer:
+    """Return the update after which a tile has exactly these values."""
+    header = _HEADER.pack(FORMAT_VERSION, ELEMENT_TYPES.index(ElementType.FLOAT32))
+    matrices = dict.fromkeys(
+        header + values.astype("<f4", copy=False).tobytes() for values in (weights, average)
+    )
+    return b"".join([_REPLACEMENT_PREFIX, *matrices])
 
 
 def build_state_update(state: Buffer) -> Buffer:
@@ -160,6 +182,8 @@ def _has_stateful_header(update: Buffer) -> bool:
 def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     """Validate an update, which may be empty."""
     average_weight, decay_fraction, matrix, state = 1.0, 0.0, memoryview(update), memoryview(b"")
+    if matrix[: _HEADER.size] == _REPLACEMENT_PREFIX:
+        return _view_replacement(update, shape)
     if len(update) > _UPDATE_HEADER.size and matrix[: _HEADER.size] == _UPDATE_PREFIX:
         _, average_weight, decay_fraction = _UPDATE_HEADER.unpack_from(update)
         matrix = matrix[_UPDATE_HEADER.size :]
@@ -173,6 +197,15 @@ def view_update(update: Buffer, shape: MatrixShape) -> UpdateView:
     if compression.get_format(view.element_type).rank:
         raise InvalidInputError(f"an update cannot have the encoding {view.element_type.name}")
     return UpdateView(view, average_weight, decay_fraction, update, state)
+
+
+def _view_replacement(update: Buffer, shape: MatrixShape) -> UpdateView:
+    content = memoryview(update)[_HEADER.size :]
+    has_average = len(content) > _get_layout(shape, ElementType.FLOAT32)[-1]
+    matrices = view_matrices(content, shape, 1 + has_average)
+    if any(matrix.element_type != ElementType.FLOAT32 for matrix in matrices):
+        raise InvalidInputError("a replacement must have the encoding FLOAT32")
+    return UpdateView(matrices[0], 1.0, REPLACING_DECAY, update, b"", *matrices[1:])
 
 
 @functools.cache

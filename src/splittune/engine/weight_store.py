@@ -351,6 +351,7 @@ def _add_updates(
 
     With source, each tile is first copied from there.
     """
+    updates = [(index, operation) for index, view in updates for operation in view.list_operations()]
     weight_tiles.update_tiles(
         table,
         np.array([index for index, _ in updates], np.int64),

@@ -43,6 +43,7 @@ from splittune.protocol.operator import (
     ShrinkRequest,
 )
 from splittune.protocol.status import CheckpointStatus, JobState, PoolStatus
+from splittune.protocol.steering import Revert
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 from splittune.protocol.stored_steps import StoredSteps
 
@@ -221,6 +222,11 @@ class OperatorClient:
         selection = {} if version is None else {"version": version}
         query = urlencode({"after_version": self.get_version().version, "weights": weights, **selection})
         return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
+
+    def revert_weights(self, checkpoint_version: int) -> Revert:
+        """Save the current weights, and make those of a kept checkpoint a new version, exactly once."""
+        query = urlencode({"version": checkpoint_version, "after_version": self.get_version().version})
+        return self._request_json("POST", f"/revert?{query}", Revert, b"")
 
     def read_steps(self, first_step_number: int, count: int) -> StepRecords:
         """Return count consecutive records, or fewer at the end of the history."""

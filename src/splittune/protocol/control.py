@@ -23,7 +23,7 @@ from splittune.protocol.checkpoint_catalog import (
 )
 from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.messages import WeightKind
-from splittune.protocol.steering import TOKEN_BUDGET_NAME, SettingValues
+from splittune.protocol.steering import TOKEN_BUDGET_NAME, Revert, SettingValues
 
 # Every member applies a command on its event loop, so a longer list of device ids takes several rounds.
 REVOCATION_BATCH_SIZE = 10_000
@@ -114,6 +114,22 @@ class DropGeneration(_Command, frozen=True, tag="drop_generation"):
     successor_version: int  # Of the generation whose copies the sender has confirmed.
 
 
+class RevertWeights(_Command, frozen=True, tag="revert_weights"):
+    """Its round has no steps, and replaces every tile. A plan contains it only if `can_revert` holds."""
+
+    checkpoint: SavedCheckpoint
+    undo_checkpoint: SavedCheckpoint  # With a name. The command adds it to the catalog.
+    epoch: int  # All its members have the checkpoint's tiles.
+
+    def build_record(self, version: int, step_count: int) -> Revert:
+        return Revert(
+            version=version,
+            step_count=step_count,
+            checkpoint_version=self.checkpoint.version,
+            undo_version=self.undo_checkpoint.version,
+        )
+
+
 CatalogCommand = (
     PinCheckpoint
     | NameCheckpoint
@@ -121,6 +137,7 @@ CatalogCommand = (
     | AdvanceGenerationTimer
     | AddGeneration
     | DropGeneration
+    | RevertWeights
 )
 ControlCommand = (
     SetPaused
@@ -214,11 +231,20 @@ def is_command_in_effect(control: JobControl, command: ControlCommand) -> bool:
     return not describe_conflict(control, command) and _set_values(control, command) == control
 
 
+def can_revert(control: JobControl, command: RevertWeights, epoch: int, version: int) -> bool:
+    """Return whether command takes effect as the first of the round of epoch that produces version."""
+    [key] = get_value_keys(command)
+    is_new = control.command_versions.get(key, 0) <= (command.after_version or 0) < version
+    return is_new and command.epoch == epoch and not describe_conflict(control, command)
+
+
 def describe_conflict(control: JobControl, command: ControlCommand) -> str:
     """Return why the catalog refuses command, or an empty string."""
     catalog, pinned = get_catalog(control), control.pinned_checkpoint
     match command:
-        case AddGeneration() | DropGeneration() | DeleteCheckpoint() if control.rollback_evidence:
+        case AddGeneration() | DropGeneration() | DeleteCheckpoint() | RevertWeights() if (
+            control.rollback_evidence
+        ):
             return "the pool saves and deletes no checkpoint while it is stopped by a rollback"
         case DeleteCheckpoint(version) if pinned and not pinned.is_automatic and pinned.version == version:
             return f"{version=} is pinned; pin another checkpoint, or run `splittune pin --clear`"
@@ -226,9 +252,10 @@ def describe_conflict(control: JobControl, command: ControlCommand) -> str:
             NameCheckpoint(version)
             | PinCheckpoint(SavedCheckpoint(version=version), is_new=False)
             | DropGeneration(successor_version=version)
+            | RevertWeights(SavedCheckpoint(version=version))
         ) if not catalog.get_checkpoint(version):
             return f"the pool keeps no checkpoint of {version=}"
-        case NameCheckpoint(version, name):
+        case NameCheckpoint(version, name) | RevertWeights(_, SavedCheckpoint(version=version, name=name)):
             others = {e.name: e.version for e in catalog.checkpoints if e.name and e.version != version}
             if name in others:
                 return f"{name=} belongs to the checkpoint of version={others[name]}"
@@ -318,6 +345,9 @@ def _update_catalog(control: JobControl, command: CatalogCommand) -> JobControl:
             pinned = PinnedCheckpoint(entry.version, entry.sha256, weights)
         case NameCheckpoint(version, name):
             entries[version] = replace(entries[version], name=name)
+        case RevertWeights(undo_checkpoint=checkpoint):
+            entry = entries.get(checkpoint.version, checkpoint)
+            entries[entry.version] = replace(entry, name=entry.name or checkpoint.name)
         case DeleteCheckpoint(version):
             entries.pop(version, None)
         case AdvanceGenerationTimer(seconds, is_failure):

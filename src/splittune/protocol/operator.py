@@ -8,6 +8,7 @@
 | `GET /checkpoint/pinned`                    | the pinned checkpoint, likewise                      |
 | `GET /checkpoint/VERSION`                   | one of `PoolStatus.checkpoints`, likewise            |
 | `POST /checkpoint/pinned?after_version=N`   | `PinnedCheckpoint`; pins the current version         |
+| `POST /revert?version=N&after_version=N`    | `Revert`; restores a kept checkpoint's weights       |
 | `GET /steps?first_step_number=N&count=N`    | `STEP_RECORD_DTYPE` records as bytes, linearizable   |
 | `GET /acks?device_id=ID[&cursor=N]`         | `HistoryPage`, linearizable                          |
 | `GET /device?device_id=ID`                  | `DeviceStatus`                                       |
@@ -22,7 +23,7 @@
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
 | `POST /durability` with a `PolicyRequest`   | Likewise                                             |
 
-A command and a pin carry after_version, which the client reads from `GET /version` before its first attempt.
+A command, a pin and a revert carry after_version, read from `GET /version` before the first attempt.
 They get the rejection `conflict` if another command has since set the same value differently.
 
 A checkpoint has both kinds of weights, unless `weights` selects one. A pin always has both, and
@@ -46,7 +47,7 @@ import msgspec
 
 from splittune.protocol.arithmetic import ArithmeticHistory
 from splittune.protocol.messages import Ack
-from splittune.protocol.steering import SettingChange
+from splittune.protocol.steering import Revert, SettingChange
 
 OPERATOR_PREFIX = "/v1/operator"
 MAX_STEP_RECORDS_PER_REQUEST = 131_072
@@ -77,7 +78,8 @@ class PoolVersion(msgspec.Struct, frozen=True, kw_only=True):
     token_count: int
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
-    setting_changes: tuple[SettingChange, ...] = ()  # By ascending version.
+    setting_changes: tuple[SettingChange, ...] = ()  # By ascending version, like the next.
+    reverts: tuple[Revert, ...] = ()
     # Changes with each restore and each recovery. Checkpoint files from before release 0.3.1 lack it.
     history_id: str = ""
     timeline: int = 0  # See `Position`. Checkpoint files from before release 0.4.0 lack it.

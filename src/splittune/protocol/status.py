@@ -9,7 +9,7 @@ from enum import StrEnum
 import msgspec
 
 from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
-from splittune.protocol.steering import SettingChange
+from splittune.protocol.steering import Revert, SettingChange
 
 
 class Distribution(msgspec.Struct, frozen=True, kw_only=True, gc=False):
@@ -224,6 +224,7 @@ class PoolStatus(msgspec.Struct, frozen=True, kw_only=True):
     pinned_checkpoint: PinnedCheckpoint | None
     checkpoints: list[CheckpointStatus] = []  # By ascending version. Empty if token_count is None.
     changed_settings: list[SettingChange] = []  # The last change of each, by name. Likewise.
+    reverts: list[Revert] = []  # By ascending version. Likewise.
     max_staleness_versions: int
     copy_count: int | None
     # The durability policy: the pool refuses steps while it has fewer members, or members in fewer zones.

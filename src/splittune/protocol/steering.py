@@ -1,6 +1,7 @@
 """The committed record of the operators' changes to the training, which deep verification replays."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -19,3 +20,19 @@ class SettingChange(msgspec.Struct, frozen=True):
 def get_setting_values(changes: Iterable[SettingChange], version: int) -> SettingValues:
     """Return the changed settings that apply to the round that updates version."""
     return {change.name: change.value for change in changes if change.version <= version}
+
+
+class Revert(msgspec.Struct, frozen=True, kw_only=True):
+    version: int  # The first with the checkpoint's weights. Its round has no steps.
+    step_count: int  # Of that version.
+    checkpoint_version: int
+    undo_version: int  # Of the checkpoint that was saved just before.
+
+
+def is_version_undone(reverts: Sequence[Revert], version: int) -> bool:
+    """Return whether the weights after the last of reverts do not descend from those of version."""
+    last_version: float = math.inf  # Of the ancestors that remain to be examined.
+    for revert in reversed(reverts):
+        if version < revert.version <= last_version:
+            last_version = revert.checkpoint_version
+    return version > last_version

@@ -87,6 +87,7 @@ class Member:
         self.ledger = Ledger(settings.job_id, settings.token_budget, settings.access_rules)
         self.history = StepHistory(HistoryFiles(disk), self.ledger, peers, info, disk, self._has_all_copies)
         replica = Replica(trainer, self.ledger, signal)
+        self.replacements = replica.replacements
         committed_log = CommittedLog(log, info.member_id, trainer.tile_sizes)
         self._context = MemberContext(
             settings=settings,

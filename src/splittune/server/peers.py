@@ -20,6 +20,7 @@ PEER_ERRORS = (aiohttp.ClientError, OSError)  # OSError includes TimeoutError.
 REPORT_PATH = "/internal/report"
 LOCAL_STATUS_PATH = "/internal/status"
 REPLICA_PATH = "/internal/checkpoints"
+REPLACEMENT_PATH = "/internal/replacements"
 _CONNECT_TIMEOUT_SECONDS = 3.0
 
 

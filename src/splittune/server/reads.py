@@ -114,6 +114,7 @@ class PoolReader:
             budget_changes=list(ledger.budget_changes),
             arithmetic_history=ledger.arithmetic_history,
             setting_changes=ledger.setting_changes,
+            reverts=ledger.reverts,
             history_id=self._member.lineage_id,
             timeline=ledger.control.timeline,
         )

@@ -29,6 +29,7 @@ from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
 from splittune.server.checkpoints.prediction import Predictor
 from splittune.server.checkpoints.replicator import CheckpointReplicator
+from splittune.server.checkpoints.revert import Reverter
 from splittune.server.checkpoints.store import CheckpointStore
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.supervisor import FrontEndSupervisor
@@ -62,6 +63,7 @@ class Services:
     reader: PoolReader
     checkpoints: CheckpointStore
     replicator: CheckpointReplicator
+    reverter: Reverter
     predictor: Predictor
     heldout_curve: HeldoutCurve
     status: StatusCollector
@@ -137,6 +139,7 @@ async def open_services(
             estimate_server_cost(settings),
         )
         await checkpoints.load_files()
+        replicator = CheckpointReplicator(member, checkpoints, pool.get_request_timeout_seconds())
         registry = ServerRegistry(metadata)
         reporter = ServerReporter(
             release=registry.release,
@@ -162,7 +165,16 @@ async def open_services(
             steps=StepService(pool, member, scheduler, statistics),
             reader=reader,
             checkpoints=checkpoints,
-            replicator=CheckpointReplicator(member, checkpoints, pool.get_request_timeout_seconds()),
+            replicator=replicator,
+            reverter=Reverter(
+                member=member,
+                store=checkpoints,
+                replicator=replicator,
+                peers=peers,
+                tiles=trainer.engine.tiles,
+                shapes=settings.get_trained_shapes(),
+                timeout_seconds=pool.get_request_timeout_seconds(),
+            ),
             predictor=Predictor(
                 settings, member, reader, checkpoints, executor, trainer.engine.frozen_matrices
             ),

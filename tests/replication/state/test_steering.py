@@ -1,9 +1,9 @@
-"""The ledger's record of `set`."""
+"""The ledger's record of `set` and `revert`."""
 
 import msgspec
 
 from splittune.protocol.control import SetSettings, SetTokenBudget, is_command_in_effect
-from splittune.protocol.steering import SettingChange, get_setting_values
+from splittune.protocol.steering import Revert, SettingChange, get_setting_values, is_version_undone
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
 
 RATE, MOMENTUM, BUDGET = "training.learning_rate", "training.momentum", "training.token_budget"
@@ -52,3 +52,16 @@ def test_snapshot_keeps_the_values_and_their_types():
     assert copy.compute_digest() == ledger.compute_digest() != initial_digest
     assert repr(copy.setting_changes) == repr(ledger.setting_changes)
     assert repr(copy.control.get_setting_values()) == repr(ledger.control.get_setting_values())
+
+
+def test_undone_versions_follow_the_ancestry_of_the_weights():
+    def list_undone_versions(*pairs):
+        reverts = [
+            Revert(version=v, step_count=0, checkpoint_version=c, undo_version=v - 1) for v, c in pairs
+        ]
+        return [version for version in range(12) if is_version_undone(reverts, version)]
+
+    assert list_undone_versions() == []
+    assert list_undone_versions((5, 2)) == [3, 4]
+    assert list_undone_versions((5, 2), (9, 4)) == [5, 6, 7, 8]
+    assert list_undone_versions((5, 2), (9, 5)) == [3, 4, 6, 7, 8]

@@ -28,7 +28,8 @@ from splittune.model.generation import estimate_generation_bytes
 from splittune.operations.verification.pool_evidence import fetch_pool_evidence
 from splittune.operations.verification.report import PromiseOutcome
 from splittune.operations.verification.verifier import verify_run
-from splittune.protocol.control import SetRevoked, SetSettings, SetSiteLimit
+from splittune.protocol.checkpoint_catalog import SavedCheckpoint
+from splittune.protocol.control import RevertWeights, SetRevoked, SetSettings, SetSiteLimit
 from splittune.protocol.messages import RefusalCause
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
@@ -295,6 +296,15 @@ def test_restart_keeps_the_teacher_until_its_site_returns(server):
 
     server.run_process(day_round_count=40, commands=[SetSiteLimit("day", 0)])
     assert list((server.directory / "rehearsal").iterdir()) == []
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_revert_discards_a_teacher_that_it_has_undone(server, is_undone):
+    [version] = set(server.run_process())
+    checkpoint = SavedCheckpoint(version=version - is_undone, sha256="")
+    versions = server.run_process(day_round_count=0, commands=[RevertWeights(checkpoint, checkpoint, 1)])
+
+    assert (version in versions) != is_undone and versions
 
 
 @pytest.mark.parametrize("fault", ["other_history", "damaged_weights", "damaged_index"])

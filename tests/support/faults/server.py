@@ -22,10 +22,12 @@ from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.recovery.catch_up import StateTransfer
 from splittune.replication.rounds import proposer
 from splittune.replication.rounds.attempt import RoundAttempt
+from splittune.replication.rounds.commit import RoundCommit
 from splittune.replication.rounds.stragglers import Demotion
 from splittune.replication.state.replica import Replica
 from splittune.replication.storage.log_writer import LogWriter
 from splittune.server.admission.scheduler import StepScheduler
+from splittune.server.checkpoints.revert import Reverter
 from splittune.server.checkpoints.store import CheckpointStore
 from tests.support.faults import bugs
 from tests.support.faults.control import Injector, drop_incoming_packets, wrap_function
@@ -210,11 +212,35 @@ def inject_round_faults(injector: Injector) -> None:
         return await original(transfer, query)
 
 
+def inject_revert_faults(injector: Injector) -> None:
+    def crash_around(owner: type, name: str, is_revert=lambda *_: True) -> None:
+        @wrap_function(owner, name)
+        async def call_function(original, *arguments):
+            if not is_revert(*arguments):
+                return await original(*arguments)
+            injector.crash_at(f"revert_before_{name.strip('_')}")
+            result = await original(*arguments)
+            injector.crash_at(f"revert_after_{name.strip('_')}")
+            return result
+
+    crash_around(Reverter, "prepare_replacements")
+    crash_around(Reverter, "_execute_command")
+    crash_around(RoundCommit, "_collect_votes", lambda commit, _: commit._channel.version in versions)
+    crash_around(EngineTrainer, "commit_version", lambda _, version: version in versions)
+    versions = set()
+
+    @wrap_function(RoundAttempt, "_receive_plan")
+    async def receive_plan(original, attempt):
+        await original(attempt)
+        (versions.add if attempt.events.is_revert else versions.discard)(attempt.channel.version)
+
+
 def run_server() -> int:
     injector = Injector()
     inject_network_faults(injector)
     inject_disk_faults(injector)
     inject_round_faults(injector)
+    inject_revert_faults(injector)
     if injector.faults.bug:
         getattr(bugs, injector.faults.bug)(injector)
     record_count = injector.faults.history_segment_record_count

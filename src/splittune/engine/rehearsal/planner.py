@@ -6,7 +6,7 @@ notes in its place. No upload is kept (journal/0166, 0650).
 
 import math
 import random
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 from splittune.engine.rehearsal.teacher import StepOrigin, Teacher
@@ -140,6 +140,11 @@ class Rehearsal:
 
     def close(self) -> None:
         for teacher in list(self._teachers):
+            self._remove_teacher(teacher)
+
+    def discard_teachers(self, is_obsolete: Callable[[int], bool]) -> None:
+        """Remove the teachers whose version is_obsolete. Call update_counts next."""
+        for teacher in [teacher for teacher in self._teachers if is_obsolete(teacher.version)]:
             self._remove_teacher(teacher)
 
     def update_settings(self, settings: TrainingSettings) -> None:

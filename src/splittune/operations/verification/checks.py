@@ -1,5 +1,7 @@
 """Checks of P1, P2, P4 and P5 that compare records and need no model."""
 
+from collections.abc import Callable
+
 import numpy as np
 import numpy.typing as npt
 
@@ -100,7 +102,16 @@ class RecordChecker:
         findings.add_evidence("version reads after an ack", is_checkpoint.count(False), is_required=False)
         for read in reads:
             self._check_read(findings, read, int(np.searchsorted(versions, read.version)))
-        _check_checkpoint_contents(findings, reads, is_back_frozen)
+
+        def find_last_step(read: ReadRecord) -> int:
+            """Return the last step that has trained the weights of read."""
+            version, step_count, summary = read.version, read.step_count, self._pool.summary
+            while (revert := summary.get_last_revert(version)) and revert.step_count == step_count:
+                version = min(revert.checkpoint_version, revert.version - 1)
+                step_count = int(np.searchsorted(versions, version))
+            return step_count
+
+        _check_checkpoint_contents(findings, reads, find_last_step, is_back_frozen)
 
     def check_refusals(self, findings: Findings, max_staleness_versions: int) -> None:
         steps, acks = self._steps, self._devices.acks
@@ -178,22 +189,26 @@ class RecordChecker:
         findings.add_violations(is_violating, describe)
 
 
-def _check_checkpoint_contents(findings: Findings, reads: list[ReadRecord], is_back_frozen: bool) -> None:
+def _check_checkpoint_contents(
+    findings: Findings,
+    reads: list[ReadRecord],
+    find_last_step: Callable[[ReadRecord], int],
+    is_back_frozen: bool,
+) -> None:
     """Check that checkpoints with the same steps are equal, and that others differ unless is_back_frozen."""
     by_step_count: dict[int, ReadRecord] = {}
     by_digest: dict[str, ReadRecord] = {}
     for read in reads:
         if read.checkpoint_digest is None:
             continue
-        other = by_step_count.setdefault(read.step_count, read)
+        step_count = find_last_step(read)
+        other = by_step_count.setdefault(step_count, read)
         live_digests = {other.live_digest, read.live_digest} - {None}
         if other.checkpoint_digest != read.checkpoint_digest or len(live_digests) > 1:
-            message = f"{read.describe()} differs from another checkpoint with step_count={read.step_count}"
+            message = f"{read.describe()} differs from another checkpoint with {step_count=}"
             findings.add_violation(Violation(message, []))
-        elif (
-            not is_back_frozen
-            and (other := by_digest.setdefault(read.live_digest or read.checkpoint_digest, read)).step_count
-            != read.step_count
-        ):
+            continue
+        other = by_digest.setdefault(read.live_digest or read.checkpoint_digest, read)
+        if not is_back_frozen and find_last_step(other) != step_count:
             message = f"{read.describe()} returned the weights of version {other.version}"
             findings.add_violation(Violation(message, [max(read.step_count, other.step_count)]))

@@ -5,8 +5,8 @@ separates a correct run from a faulty one (journal/0070). The reference therefor
 arithmetic exactly: the same batches, the same order of summation, and each member's instructions.
 """
 
-from collections import defaultdict
-from collections.abc import Iterator
+from collections import defaultdict, deque
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -30,7 +30,7 @@ from splittune.protocol.arithmetic import Arithmetic
 from splittune.protocol.events import read_payload
 from splittune.protocol.identifiers import hash_payload
 from splittune.protocol.messages import StepPayload, WeightKind
-from splittune.protocol.steering import get_setting_values
+from splittune.protocol.steering import Revert, get_setting_values
 from splittune.protocol.step_records import (
     REHEARSAL_DEVICE_KEYS,
     StepRecords,
@@ -56,6 +56,15 @@ class _Round:
     @property
     def parent_version(self) -> int:
         return int(get_parent_versions(self.steps[:1])[0])
+
+    @property
+    def version(self) -> int:
+        return self.parent_version + 1
+
+    @property
+    def step_count(self) -> int:
+        """Including the steps of all earlier rounds."""
+        return int(self.steps["step_number"][-1])
 
 
 class _GeneratedPayloads:
@@ -86,6 +95,36 @@ class _GeneratedPayloads:
         return batch[origin.step_index] if origin.step_index < len(batch) else None
 
 
+class _RevertReplay:
+    """Repeats the reverts with the reference's own earlier weights, so it needs none of the checkpoints."""
+
+    def __init__(
+        self, reverts: Sequence[Revert], reference: Reference, generated: _GeneratedPayloads
+    ) -> None:
+        self._pending_reverts = deque(reverts)
+        self._reference = reference
+        self._generated = generated
+        self._checkpoints: dict[int, list[bytes]] = {}  # By version. Only those that a pending revert needs.
+
+    def advance_to(self, version: int) -> Iterator[Revert]:
+        """Apply and yield each revert up to version. The reference has applied all steps of version."""
+        while self._pending_reverts and (revert := self._pending_reverts[0]).version <= version:
+            self._read_weights(revert.version - 1)
+            self._reference.import_tiles(self._checkpoints[revert.checkpoint_version])
+            self._pending_reverts.popleft()
+            yield revert
+        self._read_weights(version)
+
+    def _read_weights(self, version: int) -> None:
+        """The reference holds the weights of version, and of every earlier one since the last call."""
+        self._generated.generate_payloads(version, self._reference)
+        self._checkpoints = {
+            key: self._checkpoints.get(key) or self._reference.export_checkpoint()
+            for key in {revert.checkpoint_version for revert in self._pending_reverts}
+            if key <= version
+        }
+
+
 @dataclass(frozen=True)
 class RoundChecker:
     job: JobDirectory
@@ -108,10 +147,18 @@ class RoundChecker:
                 self._mark_incomplete(str(error))
 
     def _compare_rounds(self, reference: Reference) -> None:
-        previous: _Round | None = None
-        wrong_reads = self._find_wrong_reads(reference, step_count=0)
+        previous: _Round | Revert | None = None
+        reads = self._list_checkpoint_reads(version=0, step_count=0)
+        wrong_reads = _find_wrong_reads(reference, reads)
         for current in self._iterate_rounds(reference):
-            follows_update = previous is not None and previous.parent_version + 1 == current.parent_version
+            if isinstance(current, Revert):
+                if wrong_reads and self._report_substitution(reference):
+                    return
+                self._report_wrong_reads(wrong_reads)
+                previous, reads = current, self._list_checkpoint_reads(current.version, current.step_count)
+                wrong_reads = _find_wrong_reads(reference, reads)
+                continue
+            follows_update = isinstance(previous, _Round) and previous.version == current.parent_version
             scores = reference.score_batches(current.batches, follows_update=follows_update)
             # The losses of a round are a fingerprint of the weights that the preceding round produced.
             is_same_loss = scores.losses == current.steps["loss"]
@@ -119,7 +166,9 @@ class RoundChecker:
             if (wrong_reads or not is_same_score.all()) and self._report_substitution(reference):
                 return
             if not is_same_loss.all():
-                if previous and (explained_scores := self._diagnose_round(reference, previous, current)):
+                if isinstance(previous, _Round) and (
+                    explained_scores := self._diagnose_round(reference, previous, current)
+                ):
                     scores, wrong_reads = explained_scores, []
                 elif not is_same_loss.any():
                     self._report_divergence(previous)
@@ -127,32 +176,31 @@ class RoundChecker:
             self._report_wrong_reads(wrong_reads)
             self._compare_scalars(current, scores)
             reference.apply_gradients(scores, current.progress, current.arithmetics)
-            previous = current
-            wrong_reads = self._find_wrong_reads(reference, int(current.steps["step_number"][-1]))
+            previous, reads = current, self._list_checkpoint_reads(current.version, current.step_count)
+            wrong_reads = _find_wrong_reads(reference, reads)
 
         if wrong_reads and self._report_substitution(reference):
             return
-        step_count = len(self.pool.steps)
-        final_reads = self._list_checkpoint_reads(step_count)
-        if wrong_reads and wrong_reads == final_reads:  # Only checkpoints show the last round's result.
+        if wrong_reads and wrong_reads == reads:  # Only checkpoints show the last round's result.
             self._report_divergence(previous)
         elif previous:
             self._report_wrong_reads(wrong_reads)
-            checked_count = step_count if final_reads else step_count - len(previous.steps)
-            self.findings["P1"].add_evidence("recomputed gradients", checked_count)
+            unchecked_count = 0 if reads or isinstance(previous, Revert) else len(previous.steps)
+            self.findings["P1"].add_evidence("recomputed gradients", len(self.pool.steps) - unchecked_count)
 
-    def _iterate_rounds(self, reference: Reference) -> Iterator[_Round]:
-        """The caller applies each round to reference before it takes the next."""
+    def _iterate_rounds(self, reference: Reference) -> Iterator[_Round | Revert]:
+        """The caller applies each round to reference before it takes the next. A revert comes applied."""
         training = self.job.load_settings().training
         budgets = [(0, training.get_token_budget()), *self.pool.summary.budget_changes]
         totals, generated = RunningTotals(), _GeneratedPayloads(self.pool)
+        reverts = _RevertReplay(self.pool.summary.reverts, reference, generated)
         for steps in _split_steps(self.pool.steps, get_parent_versions(self.pool.steps)):
             version = int(get_parent_versions(steps[:1])[0])
             member_steps = steps[np.argsort(steps["member_rank"], kind="stable")]
             budget = [budget for first_version, budget in budgets if first_version <= version][-1]
             token_count = int(steps["token_count"].sum(dtype=np.int64))
             previous_step_numbers = steps["previous_step_number"].tolist()
-            generated.generate_payloads(version, reference)
+            yield from reverts.advance_to(version)
             batches = [
                 Batch(
                     _get_step_arithmetic(self.pool, batch[0]),
@@ -168,6 +216,7 @@ class RoundChecker:
             )
             yield _Round(steps, batches, progress, _get_arithmetics(self.pool, version))
             totals.add_round(token_count, previous_step_numbers)
+        yield from reverts.advance_to(self.pool.summary.version)
 
     def _load_payload(self, step: np.void) -> StepPayload:
         payload_hash = step["payload_hash"].tobytes()
@@ -198,17 +247,11 @@ class RoundChecker:
             self.findings["P2"].add_violation(Violation(message, [int(step["step_number"])]))
         self.findings["P2"].add_evidence("recomputed scalars", int(steps["step_number"][-1]))
 
-    def _list_checkpoint_reads(self, step_count: int) -> list[ReadRecord]:
-        return [read for read in self.reads if read.checkpoint_digest and read.step_count == step_count]
-
-    def _find_wrong_reads(self, reference: Reference, step_count: int) -> list[ReadRecord]:
-        reads = self._list_checkpoint_reads(step_count)
-        average, live = map(reference.compute_digest, WeightKind) if reads else (None, None)
-        return [
-            read
-            for read in reads
-            if read.checkpoint_digest != average or read.live_digest not in (None, live)
-        ]
+    def _list_checkpoint_reads(self, version: int, step_count: int) -> list[ReadRecord]:
+        """Return those that must have the weights of version, which has step_count."""
+        get_last_revert = self.pool.summary.get_last_revert
+        reads = [read for read in self.reads if read.checkpoint_digest and read.step_count == step_count]
+        return [read for read in reads if get_last_revert(read.version) is get_last_revert(version)]
 
     def _diagnose_round(self, reference: Reference, suspect: _Round, following: _Round) -> Scores | None:
         """Report the step of suspect whose lost or doubled gradient reproduces the following losses.
@@ -258,27 +301,39 @@ class RoundChecker:
             )
         return bool(reference.substituted_arithmetics)
 
-    def _report_divergence(self, last_round: _Round | None) -> None:
+    def _report_divergence(self, last_round: _Round | Revert | None) -> None:
         if last_round is None:
             self._mark_incomplete(
                 "this machine does not reproduce the pool's losses on the base weights; deep mode needs the "
                 "servers' CPU type and splittune version"
             )
             return
-        version, step_numbers = last_round.parent_version + 1, last_round.steps["step_number"].tolist()
+        version, step_count = last_round.version, last_round.step_count
+        if isinstance(last_round, Revert):
+            step_numbers, change = [], f"it reverted to version {last_round.checkpoint_version}"
+        else:
+            step_numbers = last_round.steps["step_number"].tolist()
+            change = f"it added steps {step_numbers[0]} to {step_count}"
         message = (
             f"version {version} is the first whose weights differ from those of the acked steps applied "
-            f"once each; it added steps {step_numbers[0]} to {step_numbers[-1]}"
+            f"once each; {change}"
         )
         self.findings["P1"].add_violation(Violation(message, step_numbers))
-        if step_numbers[-1] < len(self.pool.steps):
+        if step_count < len(self.pool.steps):
             self.findings["P2"].mark_incomplete(f"scalars from version {version} on cannot be recomputed")
-        if any(read.checkpoint_digest and read.step_count >= step_numbers[-1] for read in self.reads):
+        if any(read.checkpoint_digest and read.step_count >= step_count for read in self.reads):
             self.findings["P4"].mark_incomplete(f"checkpoints from version {version} on cannot be recomputed")
 
     def _mark_incomplete(self, reason: str) -> None:
         for promise in ("P1", "P2", "P4"):
             self.findings[promise].mark_incomplete(reason)
+
+
+def _find_wrong_reads(reference: Reference, reads: list[ReadRecord]) -> list[ReadRecord]:
+    average, live = map(reference.compute_digest, WeightKind) if reads else (None, None)
+    return [
+        read for read in reads if read.checkpoint_digest != average or read.live_digest not in (None, live)
+    ]
 
 
 def _get_arithmetics(pool: PoolEvidence, scored_version: int) -> list[Arithmetic]:

@@ -16,7 +16,7 @@ from splittune.operations.verification.read_recorder import (
     get_pool_evidence_path,
 )
 from splittune.protocol.arithmetic import ArithmeticHistory
-from splittune.protocol.steering import SettingChange
+from splittune.protocol.steering import Revert, SettingChange
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords
 
 
@@ -29,6 +29,11 @@ class PoolSummary(msgspec.Struct, frozen=True, kw_only=True):
     budget_changes: list[tuple[int, int]]  # (first version that used it, token_budget)
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     setting_changes: tuple[SettingChange, ...] = ()
+    reverts: tuple[Revert, ...] = ()
+
+    def get_last_revert(self, version: int) -> Revert | None:
+        """Return the last revert that version includes."""
+        return next((revert for revert in reversed(self.reverts) if revert.version <= version), None)
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from splittune.engine.arithmetic import build_environment, detect_arithmetic
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.rehearsal.teacher import load_step_generator
+from splittune.engine.tile_state import join_exported_tile
 from splittune.job.settings import JobDirectory
 from splittune.operations.verification.executors import (
     LocalExecutor,
@@ -101,8 +102,17 @@ class Reference:
             executor.call_function(Engine.apply_updates, updates)
 
     def undo_gradients(self) -> None:
+        self.import_tiles(self._previous_tiles)
+
+    def export_checkpoint(self) -> list[bytes]:
+        """Return the tiles with their average, and without their optimizer state."""
+        store = self._engine.store
+        tiles = (store.read_tile(store.version, index) for index in range(len(store.tiles)))
+        return [bytes(join_exported_tile(matrices, b"")) for matrices in tiles]
+
+    def import_tiles(self, tiles: Sequence[bytes]) -> None:
         for executor in set(self._executors.values()):
-            executor.call_function(import_tiles, self._previous_tiles)
+            executor.call_function(import_tiles, tiles)
 
     def generate_batches(self, arithmetic: Arithmetic, seeds: Sequence[int]) -> list[list[StepPayload]]:
         """Return the rehearsal steps that the current average generates from each seed."""

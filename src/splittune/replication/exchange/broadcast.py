@@ -5,6 +5,7 @@ the optimizer state, after all updates, while the holders write the round to the
 """
 
 import asyncio
+from collections.abc import Sequence
 from typing import NoReturn
 
 import msgspec
@@ -28,6 +29,7 @@ class UpdateBroadcast:
     def __init__(self, channel: RoundChannel, trainer: Trainer, updates: dict[int, Buffer]) -> None:
         """updates receives each complete update, by tile."""
         self.owner_checksums = [b""] * len(trainer.tile_sizes)  # Of the staged updates, by tile.
+        self.local_updates: Sequence[Buffer] = [b""] * len(trainer.tile_sizes)  # Of a round without steps.
         self._channel = channel
         self._trainer = trainer
         self._updates = updates
@@ -52,7 +54,8 @@ class UpdateBroadcast:
                     self._forward_update(plan, message, body)
                 self._stage_update(message.tile_index, body, _header_decoder.decode(message.value))
             else:
-                self._stage_update(tile_number - 1, b"", UpdateHeader(0, b""))
+                body = self.local_updates[tile_number - 1]
+                self._stage_update(tile_number - 1, body, UpdateHeader(len(body), b""))
             has_update.set()
             channel.timeline.record_item("update_staged", tile_number, tile_count)
             if tile_number % _TILES_PER_YIELD == 0:  # Updates that have arrived are received at once.

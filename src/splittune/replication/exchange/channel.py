@@ -25,6 +25,7 @@ class RoundChannel:
         tracer: RoundTracer | None,
     ) -> None:
         """Address the round of record's epoch that produces version."""
+        self.epoch = record.epoch
         self.version = version
         self.rank = rank
         self.coordinator_rank = coordinator_rank

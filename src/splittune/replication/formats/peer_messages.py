@@ -7,7 +7,7 @@ import msgspec
 
 from splittune.engine.interface import RoundProgress
 from splittune.protocol.arithmetic import Arithmetic
-from splittune.protocol.control import Command
+from splittune.protocol.control import Command, RevertWeights
 from splittune.replication.formats.ancestry import CommitId
 from splittune.replication.formats.log_coverage import LogCoverage
 from splittune.replication.interface import MemberInfo
@@ -115,6 +115,9 @@ class RoundPlan(msgspec.Struct, frozen=True, kw_only=True, array_like=True):
     arithmetics: tuple[Arithmetic, ...]  # By rank. Only an epoch's first plan has them.
     hold_round_count: int = 64  # The coordinator's; see `DemotionPolicy`.
     relays: tuple[tuple[int, ...], ...] = ()  # By tile and group. Empty without groups; see `exchange.plan`.
+
+    def get_revert(self) -> RevertWeights | None:
+        return next((command for command in self.commands if isinstance(command, RevertWeights)), None)
 
     def list_computing_ranks(self) -> list[int]:
         return [rank for rank, step_count in self.step_counts.items() if step_count]

@@ -11,6 +11,7 @@ import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
+from splittune.protocol.control import RevertWeights, can_revert
 from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.exchange.owners import assign_owners
@@ -37,6 +38,7 @@ class RoundCoordinator:
         self._caught_up_ranks: set[int] = set()
         self._first_step_times: dict[int, float] = {}  # By rank: when its first step was admitted.
         self._step_counts: dict[int, int] = {}  # Of the members whose count is final.
+        self._reverts: list[RevertWeights] = []  # The proposed ones that are valid. The plan has the first.
         self._signal = ChangeSignal()
         # Under a budget, a round's size is limited, and the earliest proposal would take all of it.
         self._can_admit = state.ledger.control.token_budget == UNLIMITED_TOKEN_BUDGET
@@ -53,6 +55,7 @@ class RoundCoordinator:
             self._receive_step_counts(),
             self._close_round(),
             self._wait_for_members(),
+            self._signal.wait_until(lambda: self._reverts and len(self._proposals) == len(channel.ranks)),
         )
         channel.send_message(channel.ranks, Topic.PLAN, value=msgspec.msgpack.encode(self._build_plan()))
 
@@ -65,6 +68,14 @@ class RoundCoordinator:
             rank, proposal = message.sender_rank, msgspec.msgpack.decode(message.value, type=Proposal)
             self._proposals.setdefault(rank, proposal)
             self._unanswered_proposals[rank] = proposal
+            self._reverts += (
+                command
+                for command in proposal.commands
+                if isinstance(command, RevertWeights)
+                and can_revert(
+                    self._state.ledger.control, command, self._channel.epoch, self._channel.version
+                )
+            )
             if proposal.has_caught_up:
                 self._caught_up_ranks.add(rank)
             if self._channel.mailbox.queues[Topic.PROPOSAL].empty():  # Several cost about as much as one.
@@ -169,7 +180,12 @@ class RoundCoordinator:
 
     def _build_plan(self) -> RoundPlan:
         state, step_counts = self._state, dict(sorted(self._step_counts.items()))
+        if self._reverts:  # The members return their steps, whose gradients it would discard.
+            step_counts = dict.fromkeys(sorted(self._proposals), 0)
         proposals = [self._proposals[rank] for rank in step_counts]
+        commands = [
+            c for proposal in proposals for c in proposal.commands if not isinstance(c, RevertWeights)
+        ]
         arithmetics = state.arithmetics or tuple(proposal.arithmetic for proposal in proposals)
         earlier_rounds, tile_sizes = self._list_open_rounds(), tuple(state.trainer.tile_sizes)
         state.selections = [*earlier_rounds, self._selection]
@@ -189,7 +205,7 @@ class RoundCoordinator:
             owners=owners,
             relays=assign_relays(owners, *members, group_count),
             progress=self._selection.close(step_counts, earlier_rounds),
-            commands=[command for proposal in proposals for command in proposal.commands],
+            commands=[*self._reverts[:1], *commands],
             is_size_limited=self._selection.is_size_limited,
             late_ranks=sorted(late_ranks | (self._expected_ranks - step_counts.keys())),
             arithmetics=() if state.arithmetics else arithmetics,

@@ -2,8 +2,10 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from splittune.common.buffers import Buffer
 from splittune.engine.interface import Trainer
 from splittune.protocol.arithmetic import Arithmetic
 from splittune.replication.cluster.activity import ActivityMonitor
@@ -19,6 +21,7 @@ class EpochState:
     settings: MemberSettings
     trainer: Trainer
     ledger: Ledger
+    replacements: dict[str, Sequence[Buffer]]  # See `Replica.replacements`.
     step_source: StepSource
     activity: ActivityMonitor
     policy: DemotionPolicy
@@ -39,6 +42,7 @@ class RoundEvents:
         self.has_states = asyncio.Event()
         self.is_applied = asyncio.Event()
         self.has_commands = False  # Valid once the round has its plan.
+        self.is_revert = False  # Likewise.
         self.omitted_ranks = frozenset[int]()  # Likewise. Those that the plan leaves out.
         self.exchange_plan: ExchangePlan | None = None  # Likewise. The next one is usually the same.
         if is_complete:

@@ -54,7 +54,8 @@ class StepProposer:
         # Devices that wait for their acks can form a large and a small round in turn.
         last_token_count = min(state.last_token_counts)
         state.last_token_counts.append(0)
-        is_busy = state.step_source.has_backlog(_BUSY_ROUNDS, last_token_count)
+        # After a revert, a stale step would train the restored weights with the discarded ones' gradient.
+        is_busy = state.step_source.has_backlog(_BUSY_ROUNDS, last_token_count) and not self._parent.is_revert
         if not is_busy:  # Later steps can still join at no cost.
             await self._parent.has_update.wait()
         if Topic.PLAN in channel.mailbox.arrival_times:

@@ -133,6 +133,7 @@ class EpochRunner:
             settings=context.settings,
             trainer=context.replica.trainer,
             ledger=context.replica.ledger,
+            replacements=context.replica.replacements,
             step_source=context.step_source,
             activity=context.activity,
             policy=DemotionPolicy(

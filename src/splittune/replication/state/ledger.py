@@ -15,11 +15,11 @@ from splittune.common.buffers import Buffer
 from splittune.common.isolation import isolate_failure
 from splittune.protocol.access import AccessRules
 from splittune.protocol.arithmetic import Arithmetic, ArithmeticHistory
-from splittune.protocol.control import Command, JobControl
+from splittune.protocol.control import Command, JobControl, RevertWeights
 from splittune.protocol.enrollment import EnrollmentCommand
 from splittune.protocol.identifiers import extend_chain_hash
 from splittune.protocol.messages import Ack, Rejection, RejectionCause
-from splittune.protocol.steering import SettingChange
+from splittune.protocol.steering import Revert, SettingChange
 from splittune.protocol.step_records import STEP_RECORD_DTYPE, StepRecords, build_ack, get_parent_versions
 from splittune.protocol.stored_steps import EXTENSION_DTYPE, NOTE_KEY_DTYPE, StoredSteps
 from splittune.replication.formats.blob_file import compute_checksum
@@ -62,6 +62,7 @@ class _Summary(msgspec.Struct, kw_only=True):
     arithmetic_history: ArithmeticHistory = ArithmeticHistory()
     generated_token_count: int = 0
     setting_changes: tuple[SettingChange, ...] | msgspec.UnsetType = msgspec.UNSET  # Keeps old digests.
+    reverts: tuple[Revert, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -136,6 +137,10 @@ class Ledger:
     @property
     def setting_changes(self) -> tuple[SettingChange, ...]:
         return self._summary.setting_changes or ()
+
+    @property
+    def reverts(self) -> tuple[Revert, ...]:
+        return self._summary.reverts or ()
 
     @property
     def arithmetic_history(self) -> ArithmeticHistory:
@@ -232,6 +237,8 @@ class Ledger:
                 self.enrollments.apply_command(command, summary.version)
             else:
                 self._control.apply_command(command, summary.version)
+            if isinstance(command, RevertWeights):
+                summary.reverts = (*self.reverts, command.build_record(summary.version, summary.step_count))
         if self.control.token_budget != summary.budget_changes[-1][1]:
             summary.budget_changes.append((summary.version, self.control.token_budget))
         for name, value in self.control.get_setting_values().items():

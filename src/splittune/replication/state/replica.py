@@ -53,6 +53,8 @@ class Replica:
         self.trainer = trainer
         self.ledger = ledger
         self.lock = asyncio.Lock()
+        # The tiles' updates for a `RevertWeights`, by its checkpoint's sha256. Its round removes them.
+        self.replacements: dict[str, Sequence[Buffer]] = {}
         # None marks a part whose contents are not trusted.
         self.part_versions: dict[int, int | None] = dict.fromkeys(
             range(LEDGER_PART, len(trainer.tile_sizes)), 0
@@ -126,6 +128,9 @@ class Replica:
         finally:
             self._applying_version = None
         self._set_version(version)
+        if self.ledger.reverts and self.ledger.reverts[-1].version == version:
+            self._recent_updates.clear()  # Its updates map a file, and the state is no larger.
+            return
         self._recent_updates[version] = updates
         max_count = max(1, _MAX_RECENT_BYTES // max(1, sum(map(len, updates.values()))))
         self._recent_updates = {

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any, TypeVar
 
@@ -25,6 +26,7 @@ from splittune.protocol.control import (
     NameCheckpoint,
     PinCheckpoint,
     RecordRollback,
+    RevertWeights,
     SetPinnedCheckpoint,
     SetRevoked,
     SetSettings,
@@ -64,7 +66,7 @@ from splittune.server.api.progress import report_progress, send_heartbeat
 from splittune.server.interface import build_rejection
 from splittune.server.monitoring.curves import compute_mean_loss
 from splittune.server.monitoring.health import describe_rollback
-from splittune.server.peers import LOCAL_STATUS_PATH, REPLICA_PATH, REPORT_PATH
+from splittune.server.peers import LOCAL_STATUS_PATH, REPLACEMENT_PATH, REPLICA_PATH, REPORT_PATH
 from splittune.server.replies import (
     MAX_COMMAND_BYTES,
     REQUEST_ERRORS,
@@ -115,6 +117,11 @@ class _PinQuery(msgspec.Struct):
     after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
     weights: WeightKind = WeightKind.AVERAGE
     version: int | None = None
+
+
+class _RevertQuery(msgspec.Struct):
+    version: int
+    after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
 
 
 class _DeviceQuery(msgspec.Struct):
@@ -193,7 +200,9 @@ def decode_command(body: bytes) -> Command:
             raise InvalidInputError("checkpoint must be null; pin with POST /checkpoint/pinned")
         case SetPinnedCheckpoint():
             return PinCheckpoint(None, after_version=command.after_version)
-        case PinCheckpoint() | AdvanceGenerationTimer() | AddGeneration() | DropGeneration():
+        case (
+            PinCheckpoint() | AdvanceGenerationTimer() | AddGeneration() | DropGeneration() | RevertWeights()
+        ):
             raise InvalidInputError(f"only a server can issue type={command.__struct_config__.tag}")
         case NameCheckpoint(version) | DeleteCheckpoint(version) if not 0 <= version <= _MAX_INTEGER:
             raise InvalidInputError(f"{version=} must be between 0 and {_MAX_INTEGER}")
@@ -212,7 +221,7 @@ class OperatorApi:
         self._encoded_status: tuple[PoolStatus, bytes] | None = None
 
     def build_routes(self) -> list[web.RouteDef]:
-        replica_path = REPLICA_PATH + "/{sha256:[0-9a-f]{64}}"
+        sha256_suffix = "/{sha256:[0-9a-f]{64}}"
         handlers: list[tuple[str, str, Handler]] = [
             ("GET", "/status", self._get_status),
             ("GET", "/version", self._get_version),
@@ -220,6 +229,7 @@ class OperatorApi:
             ("GET", "/checkpoint/pinned", self._get_pinned_checkpoint),
             ("POST", "/checkpoint/pinned", self._pin_checkpoint),
             ("GET", "/checkpoint/{version:[0-9]{1,16}}", self._get_saved_checkpoint),
+            ("POST", "/revert", self._revert_weights),
             ("GET", "/steps", self._get_steps),
             ("GET", "/stored-steps", self._get_stored_steps),
             ("GET", "/acks", self._get_acks),
@@ -232,8 +242,9 @@ class OperatorApi:
             ("POST", "/durability", self._set_policy),
             ("GET", REPORT_PATH, self._get_report),
             ("GET", LOCAL_STATUS_PATH, self._get_local_status),
-            ("GET", replica_path, self._get_replica),
-            ("PUT", replica_path, self._create_replica),
+            ("GET", REPLICA_PATH + sha256_suffix, self._get_replica),
+            ("PUT", REPLICA_PATH + sha256_suffix, self._create_replica),
+            ("PUT", REPLACEMENT_PATH + sha256_suffix, self._prepare_replacements),
         ]
         return [
             web.get("/healthz", self._get_liveness),
@@ -338,11 +349,25 @@ class OperatorApi:
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
         return encode_response(pinned, is_json=True)
 
+    async def _revert_weights(self, request: web.Request) -> web.Response:
+        query = _parse_query(request, _RevertQuery)
+        await self._check_no_rollback()
+        revert = await self._services.reverter.revert_weights(query.version, query.after_version)
+        return encode_response(revert, is_json=True)
+
     async def _get_replica(self, request: web.Request) -> web.FileResponse:
         return web.FileResponse(self._services.checkpoints.get_path(request.match_info["sha256"]))
 
     async def _create_replica(self, request: web.Request) -> web.StreamResponse:
-        """Send a newline per progress report. Only a complete body confirms the copy.
+        return await self._load_checkpoint(request, self._services.checkpoints.fetch_verified_file)
+
+    async def _prepare_replacements(self, request: web.Request) -> web.StreamResponse:
+        return await self._load_checkpoint(request, self._services.reverter.prepare_replacements)
+
+    async def _load_checkpoint(
+        self, request: web.Request, load: Callable[[str], Awaitable[object]]
+    ) -> web.StreamResponse:
+        """Send a newline per progress report. Only a complete body confirms that load has succeeded.
 
         aiohttp's client cancels its read timeout on an interim response, so the reports are in the body.
         """
@@ -350,7 +375,7 @@ class OperatorApi:
         await response.prepare(request)
         try:
             async with report_progress(self._services, lambda: response.write(b"\n")):
-                await self._services.checkpoints.fetch_verified_file(request.match_info["sha256"])
+                await load(request.match_info["sha256"])
         except REQUEST_ERRORS as error:
             _logger.warning("cannot store a copy of a checkpoint: %s", error)
             if request.transport is not None:

@@ -31,7 +31,7 @@ from splittune.server.reads import PoolReader
 
 _logger = logging.getLogger(__name__)
 # In timeouts. A file that the catalog lacks may belong to a command that has not committed yet.
-_UNCOMMITTED_LIFETIME = 30
+UNCOMMITTED_LIFETIME = 30
 _SPARE_COPY_COUNT = 1  # Of the weights: covers the optimizer state, and the next rounds of the log.
 
 
@@ -97,7 +97,7 @@ class CheckpointStore:
     @contextlib.asynccontextmanager
     async def export_latest(self, kinds: Iterable[WeightKind]) -> AsyncIterator[tuple[Path, PoolVersion]]:
         """Yield a temporary checkpoint file that contains every step acked before the call."""
-        async with self._create_temporary_path() as path:
+        async with self.create_temporary_path() as path:
             async with self._export_lock, self._reader.hold_latest() as (pool_version, held):
                 weights = {kind: held.get_weights(kind) for kind in kinds}
                 self._check_free_space(len(weights))
@@ -107,7 +107,7 @@ class CheckpointStore:
     @contextlib.asynccontextmanager
     async def export_state(self) -> AsyncIterator[Path]:
         """Like export_latest, for the stream of `state_export`."""
-        async with self._create_temporary_path() as path:
+        async with self.create_temporary_path() as path:
             async with self._export_lock, self._member.hold_state() as state:
                 self._check_free_space(len(WeightKind))
                 await run_disk_call(self._member, state.write_file, path)
@@ -120,7 +120,7 @@ class CheckpointStore:
         if (path := self.get_path(sha256)).exists():
             yield path
         else:
-            async with self._create_temporary_path() as path:
+            async with self.create_temporary_path() as path:
                 await self._download_file(sha256, path, is_temporary=True)
                 yield path
 
@@ -212,7 +212,7 @@ class CheckpointStore:
                 await self._publish_file(path, sha256)
             return path
         self._durable_sha256s.discard(sha256)
-        async with self._create_temporary_path() as temporary_path:
+        async with self.create_temporary_path() as temporary_path:
             await self._download_file(sha256, temporary_path, is_temporary=False)
             await self._publish_file(temporary_path, sha256)
         return path
@@ -265,7 +265,7 @@ class CheckpointStore:
                 await run_disk_call(self._member, _append_chunk, path, chunk)
 
     @contextlib.asynccontextmanager
-    async def _create_temporary_path(self) -> AsyncIterator[Path]:
+    async def create_temporary_path(self) -> AsyncIterator[Path]:
         await self._create_directory()
         path = self.directory / f".tmp{uuid.uuid4().hex}"
         try:
@@ -300,7 +300,7 @@ class CheckpointStore:
             return []
         catalog_sha256s, paths = self._list_catalog_sha256s(), list(self.directory.glob("[!.]*"))
         self._committed_sha256s = (self._committed_sha256s | catalog_sha256s) & {path.stem for path in paths}
-        expiry_time = time.time() - _UNCOMMITTED_LIFETIME * self._timeout_seconds
+        expiry_time = time.time() - UNCOMMITTED_LIFETIME * self._timeout_seconds
         return [
             path
             for path in paths

@@ -180,6 +180,7 @@ class StatusCollector:
             pinned_checkpoint=get_pinned_checkpoint(ledger.control),
             checkpoints=_build_checkpoints(ledger.control, earlier_checkpoints, reports, state),
             changed_settings=[change for _, change in sorted(last_changes.items())],
+            reverts=list(ledger.reverts),
             max_staleness_versions=self._settings.pool.get_max_staleness_versions(),
             copy_count=member_status.copy_count,
             min_copy_count=member_status.policy.min_copy_count if member_status.pool_id else None,

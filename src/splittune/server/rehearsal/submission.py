@@ -5,6 +5,7 @@ import contextlib
 import logging
 import random
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from splittune.job.live_settings import apply_live_values
 from splittune.job.training_settings import TrainingSettings
 from splittune.model.weight_arrays import FrontLoader
 from splittune.protocol.messages import StepPayload
+from splittune.protocol.steering import is_version_undone
 from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, REHEARSAL_SITE
 from splittune.replication.interface import PoolUnavailableError, RoundReport
 from splittune.replication.member import Member
@@ -103,6 +105,7 @@ class RehearsalService:
             if rehearsal.due_token_count <= 0:
                 self._progress_time = asyncio.get_running_loop().time()
             missed_round_count = ledger.version - self._reported_round_count
+            rehearsal.discard_teachers(partial(is_version_undone, ledger.reverts))
             rehearsal.update_settings(self._get_training_settings())
             rehearsal.update_counts(
                 site_token_counts,
@@ -113,7 +116,7 @@ class RehearsalService:
             # The maximum ignores a round that is applied but not yet reported.
             self._missed_round_count = max(self._missed_round_count, missed_round_count)
             with contextlib.suppress(PoolUnavailableError):
-                await store.update_teachers(len(member_ids))
+                await store.update_teachers(len(member_ids), ledger.reverts)
             await self._submit_due_steps(rehearsal, member_ids.index(status.member_id))
             self._defer_devices(rehearsal)
 

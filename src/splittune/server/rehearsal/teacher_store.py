@@ -6,6 +6,7 @@ import errno
 import logging
 import shutil
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -21,6 +22,7 @@ from splittune.job.settings import JobSettings
 from splittune.model.generation import estimate_generation_bytes
 from splittune.protocol.messages import WeightKind
 from splittune.protocol.operator import PoolVersion
+from splittune.protocol.steering import Revert, is_version_undone
 from splittune.server.disk_calls import run_disk_call
 from splittune.server.reads import PoolReader
 
@@ -53,10 +55,10 @@ class TeacherStore:
         self._index: list[StoredTeacher] | None = None  # None if the directory may hold other files.
         self._is_restored = self._lacks_space = False
 
-    async def update_teachers(self, member_count: int) -> None:
+    async def update_teachers(self, member_count: int, reverts: Sequence[Revert] = ()) -> None:
         """Call after each `Rehearsal.update_counts`."""
         if not self._is_restored:
-            await self._restore_teachers()
+            await self._restore_teachers(reverts)
             self._is_restored = True
         if self._rehearsal.needs_teacher:
             try:
@@ -65,8 +67,9 @@ class TeacherStore:
                 await self._add_memory_teacher(error)
         await self._write_index()
 
-    async def _restore_teachers(self) -> None:
+    async def _restore_teachers(self, reverts: Sequence[Revert]) -> None:
         index = await asyncio.to_thread(teacher_files.read_teacher_index, self._directory)
+        index = [teacher for teacher in index if not is_version_undone(reverts, teacher.version)]
         for teacher in [teacher for teacher in index if await self._is_valid(teacher)]:
             self._teachers[teacher.version] = teacher
             self._rehearsal.restore_teacher(

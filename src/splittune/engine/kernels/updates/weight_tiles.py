@@ -115,11 +115,18 @@ def _interpolate_matrix(values: Matrix, target: Matrix, fraction: float) -> None
             store_vector(values, row, column, value + (target_value - value) * fraction)
 
 
+# In place of a decay fraction: the weights are discarded, and the float32 update takes their place.
+REPLACING_DECAY = -1.0
+
+
 @compile_inline
 def _apply_update(weights: Matrix, base_weights: Matrix, update: Matrix, decay_fraction: float) -> None:
     if decay_fraction > 0:
         _interpolate_matrix(weights, base_weights, decay_fraction)
-    add_encoded(update, weights)
+    if decay_fraction == REPLACING_DECAY:
+        copy_matrix(update, weights)
+    else:
+        add_encoded(update, weights)
 
 
 @compile_kernel
