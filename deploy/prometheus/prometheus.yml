@@ -1,4 +1,4 @@
-# Paths are relative to this file. docs/monitoring.md shows how to create ca.crt and monitor.token.
+# Paths are relative to this file. docs/dashboard.md shows how to create ca.crt and monitor.token.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
