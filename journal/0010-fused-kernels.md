@@ -3,7 +3,7 @@
 **Problem.** One 8-core server must reach 60% of the bf16 GEMM limit, so the engine alone needs about 75%.
 The first engine (PyTorch autograd, one share of the steps per thread) reached 9 to 16% for a round.
 
-**Method.** `benchmarks/engine_rate.py` on 8 virtual AMD Zen 5 cores, reference model. The machine's other
+**Method.** `benchmarks/engine/rate.py` on 8 virtual AMD Zen 5 cores, reference model. The machine's other
 24 cores were busy, and the limit moved between 1,900 and 2,550 GFLOP/s, so each run measures its own.
 Differences under about 3% are noise.
 
@@ -70,7 +70,7 @@ rows and spilled one accumulator in the depth loop. Empty inline assembly after 
 row's accumulators and clobbers memory, removes the spill in float32. Results have the same bits.
 
 AVX2 was forced on the AVX-512 CPU above; no CPU without AVX-512 was measured. The command was
-`benchmarks/engine_rate.py --steps 64 --precision float32`, with `NUMBA_CPU_NAME=znver3`, AVX-512 disabled in
+`benchmarks/engine/rate.py --steps 64 --precision float32`, with `NUMBA_CPU_NAME=znver3`, AVX-512 disabled in
 `NUMBA_CPU_FEATURES`, and MKL, oneDNN and ATen restricted to AVX2. The limit was 477 to 524 GFLOP/s.
 
 | Three alternating runs | Compute, ms | Optimizer, ms | Round, ms | Compute, share of the limit |

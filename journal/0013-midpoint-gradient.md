@@ -3,8 +3,8 @@
 **Problem.** The minus pass is a quarter of a step's compute. One forward and backward pass at the mean of
 both uploads gives `dot(gradient, plus - minus) / (2 * epsilon)` without it.
 
-Measured with `benchmarks/engine_rate.py --midpoint-gradient` (256 steps, 8 cores of a busy machine, three
-alternating runs) and `benchmarks/scalar_fidelity.py` (200 steps, epsilon 1e-3, bf16).
+Measured with `benchmarks/engine/rate.py --midpoint-gradient` (256 steps, 8 cores of a busy machine, three
+alternating runs) and `benchmarks/engine/scalar_fidelity.py` (200 steps, epsilon 1e-3, bf16).
 
 | | Loss difference | Midpoint gradient |
 |---|---|---|

@@ -46,7 +46,7 @@ argument is arithmetic; a change of habits was not run, and the value 32,768 was
 
 **Replay.** The subtracted amount is rounded to a multiple of 2^-24, so the matrix product of journal/0035 stays exact,
 and the interval equals its batch size. Base weights are read from the bundle, so there is no second copy in memory.
-Seconds per 1,000 steps, three alternating runs on a busy machine (`benchmarks/device_replay.py`):
+Seconds per 1,000 steps, three alternating runs on a busy machine (`benchmarks/device/replay.py`):
 
 | Front | Without weight decay | With it |
 |---|---|---|

@@ -23,7 +23,7 @@ FMA cannot matter. Float16 checkpoints are on that grid already. The few other w
 by one, so the definition stays "one float32 addition per weight", and a simple client needs only the rounding. A
 typical coefficient, 1e-4, is 1,678 quanta.
 
-**Result** (`benchmarks/device_replay.py`, three runs). Pythia-1.4b: 2.9 to 3.1 s per 1,000 steps, or 14 to 15 minutes
+**Result** (`benchmarks/device/replay.py`, three runs). Pythia-1.4b: 2.9 to 3.1 s per 1,000 steps, or 14 to 15 minutes
 for a month on one thread, with a peak of 714 MB. That is 67 GFLOP/s; NumPy's GEMM reached 91 to 94 on the same
 cores. The reference model goes from 3.3-3.5 s to 0.23-0.40 s per 1,000 steps, so snapshots can be rare, and
 emulated fleets need none.

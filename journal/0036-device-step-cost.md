@@ -3,7 +3,7 @@
 **Problem.** 8,000 device processes share cores 60 to one, so the targets are 15 ms of CPU per step and 60 MB of
 private memory. Each front is 25 MB, and other processes evict it from the cache between steps.
 
-**Result.** Memory is within its target and CPU is not. `benchmarks/device_step_cost.py` on a shared AMD EPYC virtual
+**Result.** Memory is within its target and CPU is not. `benchmarks/device/step_cost.py` on a shared AMD EPYC virtual
 machine, against a real server, gave 24.7, 20.7 and 23.7 ms (with the shrinking arena below). Another machine gave
 15.6 ms in one run and 18 to 20 ms in instrumented runs under more load. One instrumented run of the final
 configuration on the first machine:

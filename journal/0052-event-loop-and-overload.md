@@ -24,7 +24,7 @@ request rate: on a saturated loop each of a round's many wake-ups waits behind r
 **Decision.** HTTPS stays in the process, and the load on the loop is limited instead. Moving it out is the
 next step if storms or higher rates matter.
 
-## Goodput as a share of capacity (`benchmarks/overload.py`)
+## Goodput as a share of capacity (`benchmarks/pool/overload.py`)
 
 | Version | Twice capacity, while connecting | Storm of 2,500 |
 |---|---|---|

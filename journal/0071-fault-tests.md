@@ -31,7 +31,7 @@ request carries a hash chain that the pool has not committed, so it is rejected 
 
 ## Overlapping random faults
 
-`python -m benchmarks.random_faults --minutes 8`, seeds 1 to 3, with 5 servers and a 3-member etcd: 489
+`python -m benchmarks.faults.random_faults --minutes 8`, seeds 1 to 3, with 5 servers and a 3-member etcd: 489
 faults, 355 epochs and 23,770 steps. Deep verification passed each time. Its faults end by themselves after
 seconds, so it could not have found the stall above; only a test that requires progress *during* a fault can.
 

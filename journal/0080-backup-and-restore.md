@@ -15,7 +15,7 @@ Only the chosen options were built.
 
 The history is immutable below the version's step count, so it is paged afterwards with no coordination.
 
-**Measured** with `benchmarks/backup.py` on the reference model: 3 servers of 2 threads and 4 devices, on a
+**Measured** with `benchmarks/operations/backup.py` on the reference model: 3 servers of 2 threads and 4 devices, on a
 busy 32-core AMD EPYC machine (load average 26). Each backup is followed by a control period of equal length.
 
 | Run | 1 | 2 | 3 | 4 | 5 |

@@ -22,7 +22,7 @@ midpoint mode's scalar is multiplied back. With finite weights, no valid upload 
 engine computes that at start, in the round that already loaded the kernels. Stored limits would have left released
 jobs without protection. Uploads cannot move the limits, as they could move a running average.
 
-**Measurement.** `python -m benchmarks.upload_weight`, cut 2, 4,096 tokens of vocabulary. Each cell is the largest
+**Measurement.** `python -m benchmarks.engine.upload_weight`, cut 2, 4,096 tokens of vocabulary. Each cell is the largest
 ratio of an upload's gradient norm to that of the honest step from which it was made, over 4 steps of 17 to 35
 tokens: at the base weights / after 400 (SmolLM2) or 600 (Pythia) training steps.
 

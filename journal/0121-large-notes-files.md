@@ -1,7 +1,7 @@
 # A million notes on a handheld
 
 **Problem.** A device parsed its whole notes file at each append, and held every note as a string and as a token array.
-`benchmarks/notes_cost.py` on the reference model, one run each, on a 32-core machine that other work shared:
+`benchmarks/device/notes_cost.py` on the reference model, one run each, on a 32-core machine that other work shared:
 
 | Case | Before | After |
 |---|---|---|

@@ -40,5 +40,5 @@ between stages, and the search never returned above a failed rate.
 | Measure | Today | c286bea |
 |---|---|---|
 | `splittune demo` | 203 s | 221 s |
-| `benchmarks.light_load`, paced: bytes written; p99 | 1.7 GB; 1.11 s | 17.0 GB; 0.45 s |
-| `benchmarks.light_load`, closed loop | 78 steps/s | 58 steps/s |
+| `benchmarks.pool.light_load`, paced: bytes written; p99 | 1.7 GB; 1.11 s | 17.0 GB; 0.45 s |
+| `benchmarks.pool.light_load`, closed loop | 78 steps/s | 58 steps/s |

@@ -35,7 +35,7 @@ Their niceness rose from 5 to 10 (0151).
 
 ## Results
 
-`benchmarks/round_overlap.py` emulates one of 24 members: each update arrives a fixed delay after its gradient has passed a
+`benchmarks/engine/round_overlap.py` emulates one of 24 members: each update arrives a fixed delay after its gradient has passed a
 link of 150 MB/s. These runs used random weights of the reference shape, 16,000 tokens a round, int8 kernels and 8 threads on
 Zen 5 cores **that other processes also used**. Each cell has three alternating runs of 4 rounds: the period in ms, and the
 share of it that the threads spent in tasks. That share includes time spent preempted, so idle cores would show a lower one.

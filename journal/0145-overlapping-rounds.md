@@ -43,7 +43,7 @@ updates in the transport, and the overlay, which would remove that wait.
 
 ## CPU time on the event loop
 
-`python -m benchmarks.round_overhead`: 24 members, 57 tiles, 7,000 steps a round and 60,000 to 88,000 sessions, on a busy
+`python -m benchmarks.pool.round_overhead`: 24 members, 57 tiles, 7,000 steps a round and 60,000 to 88,000 sessions, on a busy
 AMD EPYC machine, without the transport. A round took 18 to 22 ms of each member's loop, and 44 ms when the session table
 doubled. That is 3% of a 0.65 s period. We had suspected the digests and checksums, which are below 1 ms each. The largest
 parts were the session look-ups, of which three became one, and the acks.

@@ -19,7 +19,7 @@ entry, which is still read.
 
 ## Bytes
 
-`python -m benchmarks.light_load --workload paced` with the reference job of 0.1.0, one run each on an overloaded machine: 1.9 GB against
+`python -m benchmarks.pool.light_load --workload paced` with the reference job of 0.1.0, one run each on an overloaded machine: 1.9 GB against
 7.4 GB for 0.1.0, whose rounds that machine slowed down. By the sizes above, this change alone gains a factor of 2.5, or 2.2 for a job
 that stores an average. The remainder comes from fewer rounds.
 

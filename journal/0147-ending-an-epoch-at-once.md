@@ -20,7 +20,7 @@ takes about 0.12, in 5 runs with 24 members. Every run needed one epoch.
 | Silent machine | 1.0 to 1.1 | 0.8 to 0.95 |
 | Silent zone of 8 | 1.0 to 1.05 | 0.8 to 1.05 |
 
-With 7 real servers on one busy machine, measured as in `benchmarks/failover.py`, three kills took 0.18 to 0.24 s against 0.96 to 1.15 s
+With 7 real servers on one busy machine, measured as in `benchmarks/faults/failover.py`, three kills took 0.18 to 0.24 s against 0.96 to 1.15 s
 for 0.1.0, and one pause 0.88 s against 0.94 s.
 
 The gain for a kill comes from the first change, and that for a silent machine from the second and third.

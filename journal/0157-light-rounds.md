@@ -7,7 +7,7 @@ over 0.7 s from an ack to their next upload. The server infers that, so it works
 keeps one closed-loop device from restoring the writes. In the model of 0155, this alone lengthens the period at 28 steps/s
 from 0.11 to 0.91 s, and p99 from 0.72 to 1.52 s. At 3,000 steps/s the period grows from 0.13 to 0.16 s.
 
-`benchmarks/light_load.py`, alternated with c286bea. The figures include the smaller round log of 0146.
+`benchmarks/pool/light_load.py`, alternated with c286bea. The figures include the smaller round log of 0146.
 
 | Workload | c286bea | Now |
 |---|---|---|

@@ -15,7 +15,7 @@ another attempt is quicker than the 1 s retransmission of a SYN. Both grow by a 
 a tenth with each success, so slow links and busy servers settle at a limit that works. A device without a grant does not
 limit the handshake: at a shift change, abandoning it would waste the server's work.
 
-**Results** (`benchmarks/device_failover.py`: 6 servers, 300 devices, 2% loss of received packets, no added delay, on an
+**Results** (`benchmarks/device/failover.py`: 6 servers, 300 devices, 2% loss of received packets, no added delay, on an
 oversubscribed machine). Seconds at the 99th percentile and maximum, for the steps of 10 s; 1.1 to 1.6 before the fault.
 
 | Fault | Devices of the failed servers | Other devices | Their uploads per step |

@@ -5,7 +5,7 @@
 **Server.** A device's records form a linked list through the history, and each link took a trip to the disk thread and
 several NumPy calls. The disk thread now follows up to 256 links per trip, and checksums are verified in one batch. A
 damaged or missing record ends the batch and takes the old path, which repairs it. The limit bounds how long a write to
-the same file waits. `benchmarks/device_history.py`: 33.6 s of CPU before, 3.2 s after.
+the same file waits. `benchmarks/device/history.py`: 33.6 s of CPU before, 3.2 s after.
 An index by device would read sequentially, but it is a second stored structure for a rare request.
 
 **Device.** Replay now uses the runtime's `thread_count`, 1 by default, like the forward passes. It takes 0.31 s per 1,000

@@ -19,7 +19,7 @@ a site that stops keeps its last figure. `W` is an eighth of the tokens so far, 
 figure follows its first rounds. A column for each device would have grown every snapshot, so only devices with outlying steps
 get a row, in a table of 2,048.
 
-**Cost.** `python -m benchmarks.monitoring_cost`: 7,000 steps a round from 24 members, 60,000 devices, 200 sites.
+**Cost.** `python -m benchmarks.operations.monitoring_cost`: 7,000 steps a round from 24 members, 60,000 devices, 200 sites.
 Median thread time over 60 rounds, on a busy machine.
 
 | Faulty devices | Encoding own steps | Adding a round | Log per round | State |

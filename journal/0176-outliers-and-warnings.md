@@ -4,7 +4,7 @@
 with its own minimum, so new notes after memorized ones, or a harder site, raised it too. `noisy_scalars` used Pearson's
 correlation, which a few large scalars decide.
 
-**Method.** `python -m benchmarks.quality_monitoring`: the reference model on three servers with real devices, one seed.
+**Method.** `python -m benchmarks.operations.quality_monitoring`: the reference model on three servers with real devices, one seed.
 The first site has generated notes and the second MaintNorm. A uniform guess has a loss of 8.32.
 
 | Device at the first site | Losses of its steps |

@@ -37,7 +37,7 @@ A first start compiles the kernels: 43 and 46 s of CPU time, and 57 and 98 s on 
 Numba's cache is keyed by the source's directory, so each release gets its own virtual environment, and a symbolic link selects it. A wheel installed that
 way found its cache through the link.
 
-`python -m benchmarks.upgrade`: the reference model on 3 one-thread servers and etcd, with 8 released devices at 4 steps/s, on 24 cores at a load average near 80.
+`python -m benchmarks.faults.upgrade`: the reference model on 3 one-thread servers and etcd, with 8 released devices at 4 steps/s, on 24 cores at a load average near 80.
 The longest gap between acks was 6.8, 8.3, 18.6, 7.3, 9.2, 6.5, 6.3 and 6.5 s. The third run coincided with a package installation and a 600 MB job on the same
 disk; its logs were not kept, so that cause is a guess. The last five runs observed 6 s before and after the stop instead of 20. Starting 24 machines over SSH is not included.
 

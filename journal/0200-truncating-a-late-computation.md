@@ -62,7 +62,7 @@ The last row needs 0201. A healthy pool's period fell only from 0.55 to 0.53 s, 
 exchange, log and commit, and the next plan, are a serial chain of about 450 ms in the trace, which no balancing shortens. An earliest
 time of 0 gave the same period in the model.
 
-`benchmarks/slow_server.py` ran 4 real servers of 2 cores at 400 steps/s for 24 s, once each. Other work used the same cores, and one
+`benchmarks/pool/slow_server.py` ran 4 real servers of 2 cores at 400 steps/s for 24 s, once each. Other work used the same cores, and one
 undisturbed server was seen at a third of its speed, so the differences are only indications.
 
 | One server | Neither mechanism | Truncation and demotion |

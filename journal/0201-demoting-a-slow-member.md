@@ -15,7 +15,7 @@ whatever its share.
 | Three levels (chosen) | First another holder reduces its tiles, which costs nothing to switch. Then its devices leave. Then it leaves. |
 
 Delays are measured at receivers, against the upper quartile of the senders, so no clocks are compared and a distant zone is not late.
-The medians over the receivers decide. [Operations](../docs/operations.md#slow-servers) has the thresholds.
+The medians over the receivers decide. [Architecture](../docs/architecture.md#slow-members) has the thresholds.
 
 **Real traces.** We replayed the rule on 56 recorded rounds of 24 servers. The latest member of a round was typically 0.05 to 0.14 of the target
 behind, and at most 0.30, outside one episode. The rule demoted one member: the one whose computation took 750 ms in that episode (0200). The

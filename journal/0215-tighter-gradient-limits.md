@@ -13,7 +13,7 @@ measured again. The norms of each matrix showed four causes:
 
 Those figures have a limit factor of 1.5, which clipped honest steps of the tests' random models by up to a fifth. The factor is now 2.
 
-`python -m benchmarks.upload_weight`, the largest ratio over 13 uploads and 4 steps, with that of the median tile in parentheses:
+`python -m benchmarks.engine.upload_weight`, the largest ratio over 13 uploads and 4 steps, with that of the median tile in parentheses:
 
 | | Before | After |
 |---|---|---|

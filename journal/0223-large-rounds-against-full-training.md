@@ -47,7 +47,7 @@ for every microbatch. 10 threads kept 7.5 cores busy, but 25 threads only 4.9, p
 | 61.4M | | | 70.75 (1.017) |
 
 **With 6,000 steps a round, the engine misses the target at 48M tokens,** by at least 0.15: the reference is 1.15 ahead with fewer
-tokens, before its rate has decayed. The engine run (`experiments/training_quality/large_rounds.py`) had unperturbed base fronts,
+tokens, before its rate has decayed. The engine run (`benchmarks/training_quality/large_rounds.py`) had unperturbed base fronts,
 predates the clipping of 0213 and 0215, and was stopped at 50M tokens for lack of CPU time.
 
 **At 60M tokens it is within the target, by 0.16.** A second engine run, at 431e23b and so with that clipping, read 68.99 (1.072) at 34M, 69.59

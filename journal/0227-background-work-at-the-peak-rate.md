@@ -41,7 +41,7 @@ just after a commit. The price is no rehearsal between 60 and 90%. The 60% is re
 
 ## The status
 
-`python -m benchmarks.status_cost`: 24 servers, 60,000 devices, sites with weights 1/rank. CPU ms without TLS, HTTP and etcd, three alternations.
+`python -m benchmarks.operations.status_cost`: 24 servers, 60,000 devices, sites with weights 1/rank. CPU ms without TLS, HTTP and etcd, three alternations.
 
 | | 48 sites, before | After | 200 sites, before | After |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** Logging the optimizer state may at most double what a lightly loaded pool writes. The first measurement was 1.6 times on 3
 servers, and later ones were up to 3 times.
 
-`python -m benchmarks.light_load --workload paced`: the reference model at 28 steps/s for 40 s, servers of 2 threads, on one machine
+`python -m benchmarks.pool.light_load --workload paced`: the reference model at 28 steps/s for 40 s, servers of 2 threads, on one machine
 whose other load was about 1.6 times its cores. Each figure is one run.
 
 | Code | Servers | MB written | Rounds | Median ack, s |

@@ -49,7 +49,7 @@ Accuracy (loss) on Pythia-70m, with everything of 0260 to 0262.
 
 ## 60M generated tokens
 
-`experiments/training_quality/large_rounds.py` with its defaults: 8,000 steps a round, 24 members that each compress their gradient, and 15% of the steps one version behind. The average has
+`benchmarks/training_quality/large_rounds.py` with its defaults: 8,000 steps a round, 24 members that each compress their gradient, and 15% of the steps one version behind. The average has
 `average_power = 7`. The earlier run of 0223 had 6,000 steps a round, one member, no stale step and `average_power = 3`. Each is one seed.
 
 | Tokens | Now | 0.2.0 | Full training, along its schedule |

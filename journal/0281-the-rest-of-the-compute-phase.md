@@ -37,7 +37,7 @@ In µs a token and core, of about 280.
 Blocks with one row less remove the padding of rows, 1% by count. That and whole runs in `pack_columns` were too small to measure.
 
 A shared start token is one row for the clipping of 0119. On MaintNorm, with its short notes, two seeds of 0.33M tokens gave 50.16 (3.154) and
-50.17 (3.140), against 50.33 (3.157) and 50.28 (3.148) without sharing. `benchmarks.upload_weight` gives 2.2 and, after 600 steps, 4.2.
+50.17 (3.140), against 50.33 (3.157) and 50.28 (3.148) without sharing. `benchmarks.engine.upload_weight` gives 2.2 and, after 600 steps, 4.2.
 
 ## Tried without gain
 

@@ -39,6 +39,6 @@ that all steps share suggests the start token, whose activations are massive. Co
 **Decision.** With a gated MLP, the forward attention input is in bfloat16 where the CPU has it. AVX2 gained nothing from float32 there, keeps int8, and
 **misses the target with 0.976.** With bfloat16, `front_fidelity.py` now gives 0.993.
 
-**Open.** `benchmarks/scalar_fidelity.py` used float16 uploads, and now uses those that devices send. For this model on 200 steps of Banking77 it gives 0.78,
+**Open.** `benchmarks/engine/scalar_fidelity.py` used float16 uploads, and now uses those that devices send. For this model on 200 steps of Banking77 it gives 0.78,
 and 0.83 with float32 products, where float16 uploads gave 0.985 and 0.9996. One step causes that: the upload's rounding of 1.7% turns its scalar from -27
 to 22. Without the two worst steps, bfloat16 products give 0.991. Granting only float16 for gated models would remove this source, and double their uploads.

@@ -16,7 +16,7 @@ The rule is to read a form that has one meaning, and to refuse an ambiguous one 
 | No-break spaces in notes | Kept | A note's pass count is keyed by its text, so normalizing would reset stored counts. |
 
 JSON Lines now uses the standard library's parser, because msgspec refuses `NaN`. A start with 1,000,000 notes takes 10.0 s, the same as
-for CSV (`benchmarks/notes_cost.py`).
+for CSV (`benchmarks/device/notes_cost.py`).
 
 A tool that rewrites samples as people save them made 329 variants of notes, device lists, settings and credentials. It found two
 further faults: a Markdown fence became a note, and printing a name crashed where stdout cannot encode it.

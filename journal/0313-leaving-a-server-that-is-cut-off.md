@@ -20,7 +20,7 @@ timeout would gain about a point, but a paused event loop would then cause secon
 
 ## Results
 
-`benchmarks/device_failover.py`: 8 servers of the tests' tiny model with rounds of 0.3 s, and 400 devices behind 2% loss and a round trip of 40 ms. The machine had a load average of
+`benchmarks/device/failover.py`: 8 servers of the tests' tiny model with rounds of 0.3 s, and 400 devices behind 2% loss and a round trip of 40 ms. The machine had a load average of
 43 to 88 on 32 cores, and a p99 of 1.3 to 1.9 s before any fault. Share within 2 s, and p99, over the 10 s around the fault; every run is listed. The rounds also differ between the columns.
 
 | Fault | 0.2.0 | With the first list | Final |

@@ -43,7 +43,7 @@ So erasing three stopped servers without `check-removal` can now lose history, a
 
 ## Measurements
 
-`python -m benchmarks.history_shares` starts real servers that each hold a full history. The pool is idle, and the machine was busy.
+`python -m benchmarks.pool.history_shares` starts real servers that each hold a full history. The pool is idle, and the machine was busy.
 
 | | 24 servers, 256 segments of 2,048 steps | 6 servers, 12 segments of the real size |
 |---|---|---|

@@ -24,7 +24,7 @@ covers every helper and every cancelled task.
 
 The training statistics ran before the acks and in replay, so one exception would have stopped every member at one version, and again after each
 restart. They now run after the acks, on a copy that replaces them only on success. For 10,000 steps, 3.5 to 4.7 ms remain before the acks, and
-5.5 to 11.5 ms have moved after them (`python -m benchmarks.monitoring_cost`, on a busy machine). A lazy property was the first plan, but
+5.5 to 11.5 ms have moved after them (`python -m benchmarks.operations.monitoring_cost`, on a busy machine). A lazy property was the first plan, but
 admission reads the statistics while it builds the grant on an ack, which would have put the work back before the ack.
 
 ## Compacting a shared etcd

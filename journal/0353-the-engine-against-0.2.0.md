@@ -9,7 +9,7 @@ Commit 65b883f, on rounds of 330 steps of the reference model. Each figure is on
 | Alternating | d1fa1db | New | Ratio of the rates |
 |---|---|---|---|
 | 6 virtual Zen 5 cores of a saturated machine: CPU µs a token | 292; 276; 276 | 244; 235; 239 | 1.16; 1.20; 1.14, as medians of 10 pairs |
-| 8 cores of an otherwise idle AMD EPYC machine with only AVX2: `compute_ms` of `benchmarks/engine_rate.py` | 1,177; 1,278; 1,123 | 1,218; 1,201; 1,119 | 0.98, within the noise |
+| 8 cores of an otherwise idle AMD EPYC machine with only AVX2: `compute_ms` of `benchmarks/engine/rate.py` | 1,177; 1,278; 1,123 | 1,218; 1,201; 1,119 | 0.98, within the noise |
 
 With AVX2, the float32 queries and keys of [0350](0350-precise-queries-keys-and-start-token.md) probably cancel the other gains. On Zen 5, 0350 to 0352
 together gave 1.00 to 1.02 times 8a26700: they bought precision, not speed.

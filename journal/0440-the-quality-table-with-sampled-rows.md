@@ -84,7 +84,7 @@ A job without a budget, `up` with three servers, and 1,000 steps of 48 devices a
 | `status` and `/metrics` | First-pass loss and accuracy of the pool and each site, their ages and the learning rate |
 | SIGKILL of all servers, and a restart | The same figures, and an export with the same bytes. `export` and `pin` name their version. |
 | `compare --site-turns 2` without `--heldout`, 20,000 tokens | Progress, its own split and tokens by site. The first site was 3.2 points behind, with a lower loss; so short a run has no rehearsal. |
-| `benchmarks.quality_monitoring`, with Banking77 and with generated notes as the first site | No `noisy_scalars` or `divergence` in any phase. The device and the site with random labels are named. |
+| `benchmarks.operations.quality_monitoring`, with Banking77 and with generated notes as the first site | No `noisy_scalars` or `divergence` in any phase. The device and the site with random labels are named. |
 | Shuffled labels | Named within 24 steps on generated notes. On Banking77, not named within 32 steps there, but named in `wrong-labels` changed to shuffle, with a gap of -0.04. |
 
 It found two faults.

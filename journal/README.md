@@ -3,7 +3,8 @@
 Each entry records one decision or measurement: the problem, the options with their numbers, and what failed. [bugs/](bugs/README.md) has the bugs
 and their own index. Both share one sequence of numbers, so `journal/NNNN` names one file in either directory.
 
-Entries are not updated, and module names may have changed. This index marks each decision that a later one replaced; an unmarked decision still
+Entries are not updated, and module names may have changed. For a deleted script, `git log --diff-filter=D -- PATH` names the commit that removed it.
+This index marks each decision that a later one replaced; an unmarked decision still
 holds. A measurement holds for the commit that it names. [docs/](../docs) describes the current system.
 
 **Commit `c474e08` is the first version that ran the main job.** [The baseline](baseline.md) has its rate.
@@ -32,8 +33,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0005 The round protocol as built](0005-round-protocol.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md) and [0250](0250-optimizer-state-in-the-update.md).*
 - [0140 Overlapping rounds in the engine](0140-overlapping-rounds.md)
 - [0145 Overlapping rounds](0145-overlapping-rounds.md). *Superseded by [0242](0242-coordinator-planned-rounds.md).*
-- [0200 Truncating a late computation](0200-truncating-a-late-computation.md)
-- [0201 Demoting a slow member](0201-demoting-a-slow-member.md)
+- [0200 Truncating a late computation](0200-truncating-a-late-computation.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md).*
+- [0201 Demoting a slow member](0201-demoting-a-slow-member.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md) and [1682](1682-demotion-by-its-cost.md).*
 - [0205 Stalls on one member](0205-stalls-on-a-member.md)
 - [0206 Recovering from a stall](0206-recovering-from-a-stall.md)
 - [0241 Partly stale gradients, int4 gradients, and the rate of large rounds](0241-stale-and-int4-gradients.md)
@@ -76,7 +77,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0323 Duplicate member ids, discarded exceptions and monitoring on the ack path](0323-member-ids-and-isolated-failures.md)
 - [0370 The window after a rollback](0370-the-window-after-a-rollback.md)
 - [0371 Handing over the history before a planned stop](0371-handing-over-the-history.md)
-- [0372 The rounds after a failure](0372-rounds-after-a-failure.md)
+- [0372 The rounds after a failure](0372-rounds-after-a-failure.md). *Partly superseded by [1663](1663-handing-over-the-log.md).*
 - [0373 A second check of the overlap test and the audit's compressed tiles](0373-second-check-of-two-tolerances.md)
 - [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
 - [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
@@ -94,7 +95,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 
 - [0051 Admission, routing and round length](0051-admission-and-routing.md). *Superseded by [0155](0155-round-size-and-routing.md) and [0156](0156-reservations.md).*
 - [0052 HTTPS on the round protocol's event loop](0052-event-loop-and-overload.md). *Superseded by [0150](0150-front-end-process.md) and [0152](0152-handshakes-and-storms.md).*
-- [0117 Timeouts that suit any model size](0117-request-timeouts.md)
+- [0117 Timeouts that suit any model size](0117-request-timeouts.md). *Partly superseded by [1201](bugs/1201-slow-rounds-acked-after-the-timeout.md).*
 - [0155 Round size and routing for overlapped rounds](0155-round-size-and-routing.md). *Partly superseded by [1680](1680-routing-by-rounds.md).*
 - [0156 Reservations under overload](0156-reservations.md). *Partly superseded by [0382](0382-suspending-devices.md) and [1681](1681-turns-under-overload.md).*
 - [0382 Suspending a few devices under overload](0382-suspending-devices.md). *Superseded by [1681](1681-turns-under-overload.md).*
@@ -192,7 +193,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0164 Restoring a long history](0164-long-histories.md)
 - [0210 int8 products on a device](0210-int8-front.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0211 Deferring a device's updates](0211-deferred-updates.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md).*
-- [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md)
+- [0212 A device's cost among hundreds of processes](0212-device-cost-in-a-fleet.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0383 The cost of a large emulated fleet](0383-cost-of-a-large-fleet.md)
 - [1511 Late load machines](1511-late-load-machines.md)
 - [0304 A device on ARM64, and earlier readings of the device pages](0304-devices-on-arm-and-earlier-readings.md)
@@ -212,7 +213,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0083 Streaming the checkpoint in `export`](0083-streamed-export.md). *Partly superseded by [0290](0290-reading-one-version.md).*
 - [0120 Reading notes files without misreading them](0120-notes-formats.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
 - [0121 A million notes on a handheld](0121-large-notes-files.md)
-- [0122 Exports that score as evaluated, and repeatable outputs](0122-export-and-staging.md)
+- [0122 Exports that score as evaluated, and repeatable outputs](0122-export-and-staging.md). *Partly superseded by [0300](0300-start-token-and-exports.md) and [1392](bugs/1392-an-export-tokenized-unlike-its-source.md).*
 - [0300 The start token, bundle format 2, and exports](0300-start-token-and-exports.md)
 - [0301 Qwen2.5, Qwen3 and Mistral from the one definition](0301-qwen-and-mistral.md)
 - [0302 Users' files: what to read, and what to refuse](0302-users-files.md). *Partly superseded by [1390](bugs/1390-the-notes-reader-guessed.md).*
@@ -237,7 +238,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 ## Network, front end and access
 
 - [0045 Transport between servers](0045-peer-transport.md)
-- [0047 Credentials](0047-credentials.md)
+- [0047 Credentials](0047-credentials.md). *Partly superseded by [1602](1602-enrollment-tokens.md).*
 - [0082 Checking the deployment guide](0082-deployment-guide.md)
 - [0116 The order of operator commands, and access after a restore](0116-command-order-and-access.md)
 - [0118 What a client without full rights can cost or read](0118-silent-sockets-and-monitor-role.md)
