@@ -14,7 +14,7 @@ import safetensors.numpy
 from tokenizers import Tokenizer
 
 EVENTS = ("short pick", "carton crushed", "barcode wont scan", "wrong item in slot")
-_BLOCK_SCALES = np.array([(8 + index % 8) * 2.0 ** (index // 8 - 27) for index in range(255)])
+_BLOCK_SCALES = np.array([(8 + index % 8) * 2.0 ** (index // 8 - 27) for index in range(256)])
 STEP_DTYPE = np.dtype(
     [(name, "<u8") for name in ("step_number", "previous_step_number")]
     + [("device_key", "V8"), ("scored_version", "<u4"), ("member_rank", "<u2"), ("version_lag", "<u2")]
