@@ -204,6 +204,9 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1603 Reusing bundle files by their hash](1603-reusing-bundle-files.md)
 - [1740 A Java client for Android](1740-android-client.md)
 - [1741 The Android client's tokenizer](1741-android-tokenizer.md)
+- [1800 Completions as a search of a token tree](1800-completions-as-a-tree-search.md)
+- [1801 Limits of the word search](1801-limits-of-the-word-search.md)
+- [1802 Suggestions against a frequency list](1802-suggestions-and-the-frequency-list.md)
 
 ## Models, notes and exports
 

@@ -35,6 +35,10 @@ def test_pool_learns_a_note_completes_it_and_exports_it(tmp_path, capsys):
         with Device(pool.urls, pool.secrets.issue_credential("a"), tmp_path / "device", [NOTE]) as device:
             device.train(80)
             completion = device.complete("carton crushed")
+            assert "carton cru" + device.complete("carton cru") == NOTE
+            suggestions = device.suggest("carton crushed - bin A 7 - dog f", 1, None)
+            assert suggestions.source == "model" and suggestions.words[0].word == "food"
+            assert suggestions.words[0].probability > 0.5  # The notes alone give at most 0.25.
             with pool.create_client() as client:
                 client.pin_checkpoint()
             assert device.complete("carton crushed") == completion

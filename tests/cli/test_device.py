@@ -17,9 +17,11 @@ from splittune.device import Device, DeviceOptions, StepStatus
 from splittune.device.client import DeviceClient, RetryableError
 from splittune.device.replay.front import replay_front
 from splittune.emulation.pool.local_pool import LocalPool
+from splittune.protocol.completions import Goal
 from splittune.protocol.control import SetPinnedCheckpoint
 from splittune.protocol.events import AckEvent, GrantEvent, read_events, read_payload
 from splittune.protocol.messages import Encoding, WeightKind
+from tests.device.fake_pool import FakePool
 from tests.support.commands import build_command, read_ack_rows, run_failing_command, run_json_command
 from tests.support.jobs import copy_tiny_job
 
@@ -94,6 +96,21 @@ def test_complete_works_beside_a_paused_device_which_then_resumes(arguments, tmp
         process.send_signal(signal.SIGUSR2)
         wait_for_more_acks(tmp_path, process, 2)
     assert result.keys() == {"text", "completion", "version", "weights"} and result["weights"] == "live"
+
+
+def test_complete_prints_suggestions_with_and_without_a_pool(pool, arguments, tmp_path):
+    (tmp_path / "words.txt").write_text("zebra zebra zero\n")
+    options = "complete", "one ze", "--suggestions", 2, "--notes", tmp_path / "words.txt"
+    with FakePool(pool.job).run_server() as stopped_url:
+        pass
+
+    online = run_json_command(*options, *arguments)
+    offline = run_json_command(*options, "--url", stopped_url, "--credential", tmp_path / "credential.json")
+
+    assert (online["source"], offline["source"], offline["version"]) == ("model", "notes", None)
+    assert [item["word"] for item in offline["words"]] == ["zebra", "zero"]
+    assert len(online["words"]) == 2 and all(item["word"].startswith("ze") for item in online["words"])
+    assert "count=11" in run_failing_command("complete", "x", "--suggestions", 11, *arguments)
 
 
 def is_signal_handled(process, signal_number):
@@ -176,17 +193,18 @@ def test_pool_sends_grants_with_acks_and_restores_pass_counts(pool, arguments, t
 
 @pytest.mark.parametrize("change", ["set", "replace", "clear", "weights"])
 def test_completion_starts_again_when_the_pin_changes(tmp_path, monkeypatch, change):
-    job, predict_token, row_counts = copy_tiny_job(tmp_path / "job"), DeviceClient.predict_token, []
+    job, complete_tree, goals = copy_tiny_job(tmp_path / "job"), DeviceClient.complete_tree, []
 
-    def predict_and_change_pin(client, request):
-        row_counts.append(len(request.activations) // (2 * job.load_settings().architecture.hidden_size))
-        if len(row_counts) == 2:
+    def complete_and_change_pin(client, request):
+        if request.goal is Goal.TOKEN or request.previous_version is None:
+            goals.append(request.goal)
+        if goals == ["prefix", "token"]:
             if change == "clear":
                 operator.execute_command(SetPinnedCheckpoint(None))
             else:
                 operator.pin_checkpoint(WeightKind.LIVE if change == "weights" else WeightKind.AVERAGE)
             raise RetryableError("refused", 0.0)
-        return predict_token(client, request)
+        return complete_tree(client, request)
 
     with (
         LocalPool(job, tmp_path / "servers", server_count=1, thread_count=1) as pool,
@@ -195,8 +213,8 @@ def test_completion_starts_again_when_the_pin_changes(tmp_path, monkeypatch, cha
         pool.start_servers()
         if change != "set":
             operator.pin_checkpoint()
-        monkeypatch.setattr(DeviceClient, "predict_token", predict_and_change_pin)
+        monkeypatch.setattr(DeviceClient, "complete_tree", complete_and_change_pin)
         with Device(pool.urls, pool.secrets.issue_credential("device"), tmp_path / "state") as device:
             device.complete("pallet", 3)
 
-    assert [count - row_counts[0] for count in row_counts] == [0, 1, 1, 0, 1, 2]
+    assert goals[:5] == ["prefix", "token", "token", "prefix", "token"] and goals.count("prefix") == 2

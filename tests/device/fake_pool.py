@@ -16,6 +16,7 @@ from splittune.common.secrets import SecretsDirectory
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory
 from splittune.protocol import messages
+from splittune.protocol.completions import Candidate, Candidates, CompleteRequest, Goal
 from splittune.protocol.identifiers import (
     EMPTY_CHAIN_HASH,
     derive_device_key,
@@ -24,6 +25,7 @@ from splittune.protocol.identifiers import (
     hash_steps,
 )
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
+from splittune.server.completions.requests import build_front_description, decode_tree
 
 _HISTORY_PAGE_SIZE = 7
 _current_request = threading.local()
@@ -77,7 +79,8 @@ class FakePool:
         self.requests: list[tuple[str, str]] = []  # (URL, request name)
         self.ranges: list[tuple[str, int]] = []  # (file name, start) of each bundle range served
         self.predicted_token_ids: deque[int] = deque()
-        self.predict_requests: list[messages.PredictRequest] = []
+        self.predicted_words: list[Candidate] = []
+        self.complete_requests: list[CompleteRequest] = []
         self._lock = threading.Lock()
         self.start_job(job)
 
@@ -199,9 +202,22 @@ class FakePool:
             note_secret=self.grant_fields["note_secret"],
         )
 
-    def _handle_predict(self, body: bytes) -> object:
-        self.predict_requests.append(msgspec.msgpack.decode(body, type=messages.PredictRequest))
-        return messages.Prediction(token_id=self.predicted_token_ids.popleft(), version=len(self.acks))
+    def _handle_front(self, body: bytes) -> object:
+        return build_front_description(self.job, self.job.load_settings())
+
+    def _handle_complete(self, body: bytes) -> object:
+        """Each search takes one request."""
+        request = msgspec.msgpack.decode(body, type=CompleteRequest)
+        self.complete_requests.append(request)
+        tree, candidates = decode_tree(request, self.job.load_settings()), self.predicted_words
+        if request.goal is not Goal.WORDS:
+            token_ids = [tree.token_ids[index] for index in tree.list_path(tree.prompt_index)[1:]]
+            candidates = [
+                Candidate(probability=1.0, token_ids=[*token_ids, self.predicted_token_ids.popleft()])
+            ]
+        return Candidates(
+            candidates=candidates, extensions=[], version=len(self.acks), weights=messages.WeightKind.AVERAGE
+        )
 
 
 class _Handler(BaseHTTPRequestHandler):

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import numpy as np
 import pytest
 
 from splittune.common.errors import InvalidInputError, SplittuneError
@@ -210,7 +211,8 @@ def test_complete_uses_own_front_and_ends_at_end_of_text(pool, open_device):
     expected = runtime.compute_activations(
         front, [tokenizer.end_of_text_id, *tokenizer.encode_text("pallet")]
     )
-    assert pool.predict_requests[0].activations == expected.tobytes()
+    activations = np.frombuffer(pool.complete_requests[0].activations, "<f2").reshape(expected.shape)
+    np.testing.assert_array_max_ulp(activations, expected)
 
 
 def test_device_imports_no_server_dependency():

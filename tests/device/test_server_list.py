@@ -85,7 +85,7 @@ def test_device_waits_for_the_retry_after_if_few_servers_remain_or_many_refuse(
     assert len(urls) == len(set(urls)) == expected_count
 
 
-@pytest.mark.parametrize("refused_name", ["bundle/front.onnx", "history", "predict"])
+@pytest.mark.parametrize("refused_name", ["bundle/front.onnx", "history", "complete"])
 def test_device_leaves_a_server_that_is_overloaded_with_reads(pool, open_device, refused_name):
     pool.faults[refused_name].append(refuse_request(RefusalCause.OVERLOADED))
     pool.predicted_token_ids.append(5)

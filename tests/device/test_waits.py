@@ -116,11 +116,11 @@ def test_first_request_leaves_a_silent_server(pool, open_device):
 
 def test_completion_continues_after_a_refusal(pool, open_device):
     pool.predicted_token_ids.extend([70] * 20)
-    pool.faults["predict"].extend([pass_request, refuse_request(RefusalCause.OVERLOADED)] * 3)
+    pool.faults["complete"].extend([pass_request, refuse_request(RefusalCause.OVERLOADED)] * 3)
     with open_device() as device:
         assert device.complete("pallet", max_token_count=4)
 
-    assert len(pool.predict_requests) == 4
+    assert len(pool.complete_requests) == 4
 
 
 def test_device_that_has_reached_its_pool_retries_through_a_foreign_certificate(
@@ -164,7 +164,7 @@ def delay_reply(monkeypatch):
     return delay_reply
 
 
-@pytest.mark.parametrize("request_name", ["bundle/bundle.json", "history", "predict"])
+@pytest.mark.parametrize("request_name", ["bundle/bundle.json", "history", "complete"])
 def test_timeout_ends_a_completion_that_makes_progress(pool, open_device, delay_reply, request_name):
     with open_device("first") as device:
         device.train(10)
@@ -174,7 +174,7 @@ def test_timeout_ends_a_completion_that_makes_progress(pool, open_device, delay_
         device.complete("pallet", max_token_count=2, timeout_seconds=90)
 
     assert pool.requests[-1][1] == request_name
-    assert len(pool.predict_requests) <= 1
+    assert len(pool.complete_requests) <= 1
 
 
 def test_timeout_ends_a_download_of_the_history_and_the_next_call_resumes(pool, open_device, delay_reply):
@@ -224,11 +224,11 @@ def test_timeout_ends_a_range_and_keeps_its_start(pool, open_device, delay_reply
 def test_default_timeout_restarts_after_progress(pool, open_device, delay_reply):
     pool.predicted_token_ids.extend([70] * 2)
     pool.faults["bundle/bundle.json"].append(delay_reply)
-    pool.faults["predict"].extend([refuse_request(RefusalCause.OVERLOADED), delay_reply] * 2)
+    pool.faults["complete"].extend([refuse_request(RefusalCause.OVERLOADED), delay_reply] * 2)
     with open_device() as device:
         assert device.complete("pallet", max_token_count=2)
 
-        pool.faults["predict"].append(
+        pool.faults["complete"].append(
             lambda _: delay_reply(lambda: refuse_request(RefusalCause.OVERLOADED)(_))
         )
         with pytest.raises(SplittuneError, match="timed out"):

@@ -135,19 +135,6 @@ def test_keys_of_an_up_factor_get_their_fraction_of_the_rate():
     assert is_updated.tolist() == [True] * 320 + [False] * 320 + [True] * 320
 
 
-@pytest.mark.parametrize("precision", ["float32", "auto"])
-def test_frozen_matrices_multiply_outside_of_a_round(precision):
-    weights, rng = generate_weights(ARCHITECTURES["opt"]), np.random.default_rng(0)
-    with open_engine("opt", precision=precision, training=TRAINING) as engine:
-        for name in ("blocks.1.mlp_input.weight", "blocks.2.mlp_output.weight", "head.weight"):
-            for row_count in (1, 23):
-                inputs = rng.standard_normal((row_count, weights[name].shape[1]), np.float32)
-                outputs = engine.frozen_matrices.build_operations({}, [row_count]).multiply_inputs(
-                    name, inputs
-                )
-                assert outputs == pytest.approx(inputs @ weights[name].numpy().T, abs=3e-3)
-
-
 def test_tiles_hold_only_the_factors_and_the_vectors():
     names = {tile.matrix_name.rpartition(".")[2] for tile in build_tiles(ARCHITECTURES["qwen"], 1, RANK)}
     assert names == {"down", "up", "vectors"}

@@ -18,7 +18,7 @@ from splittune.job.settings import ADAPTER_JOB_FORMAT_VERSION, JobDirectory, app
 from splittune.model.preparation.settings_files import write_settings
 
 _CACHE_DIRECTORY = Path(__file__).parents[2] / ".cache" / "tiny-jobs"
-_SOURCE_PATTERNS = ("job/*.py", "model/**/*.py")
+_SOURCE_PATTERNS = ("job/*.py", "inference/definition.py", "inference/numpy_operations.py", "model/**/*.py")
 
 
 def copy_tiny_job(path: Path, **overrides: Mapping[str, Any] | str) -> JobDirectory:

@@ -1,25 +1,30 @@
-"""Complete a note with a device's own front and the operator's pinned checkpoint, or the latest weights."""
+"""Complete a note or suggest words, with a device's own front and the pinned or the latest weights."""
 
 import argparse
 import json
 import logging
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from splittune.cli._device_arguments import add_device_arguments
+from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.cli._values import add_weights_argument, parse_count, parse_positive_number
 from splittune.common.credentials import Role, read_credential
 from splittune.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from splittune.device import Completion
+    from splittune.device import Device
+
+_Result = TypeVar("_Result")
+_SUGGESTION_TIMEOUT_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("text", help="the beginning of a note")
+    parser.add_argument("text", help="the beginning of a note; it may end inside a word")
     add_device_arguments(parser)
     parser.add_argument(
         "--data-directory", type=Path, help="the device's state (default: rebuild it from the pool's history)"
@@ -31,10 +36,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_positive_number,
         help="how long to wait for the pool, downloads included (default: until 60 s pass without progress)",
     )
+    parser.add_argument(
+        "--suggestions",
+        type=parse_count,
+        metavar="N",
+        help="print up to N whole words with their probabilities instead; N is at most 10",
+    )
+    parser.add_argument(
+        "--notes", type=Path, metavar="FILE", help="the device's notes, whose words count in the suggestions"
+    )
+    add_notes_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    completion, version, weights = _complete_text(arguments)
+    if arguments.suggestions is not None:
+        return _print_suggestions(arguments)
+    completion, version, weights = _call_device(
+        arguments,
+        lambda device: device.request_completion(
+            arguments.text, arguments.max_tokens, arguments.timeout_seconds or ..., arguments.weights
+        ),
+    )
     if arguments.json:
         print(
             json.dumps(
@@ -47,7 +69,27 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _complete_text(arguments: argparse.Namespace) -> "Completion":
+def _print_suggestions(arguments: argparse.Namespace) -> int:
+    if arguments.weights is not None:
+        raise InvalidInputError("--suggestions uses the pin's weights, or else the average; omit --weights")
+    timeout_seconds = arguments.timeout_seconds or _SUGGESTION_TIMEOUT_SECONDS
+    result = _call_device(
+        arguments, lambda device: device.suggest(arguments.text, arguments.suggestions, timeout_seconds)
+    )
+    if arguments.json:
+        words = [suggestion._asdict() for suggestion in result.words]
+        print(json.dumps({"text": arguments.text} | result._asdict() | {"words": words}))
+        return 0
+    if result.version is None:
+        logger.warning("Used only the device's own notes: %s", result.reason)
+    else:
+        logger.info("Used the model of version %d", result.version)
+    for word, probability in result.words:
+        print(f"{word}\t{probability:.3f}")
+    return 0
+
+
+def _call_device(arguments: argparse.Namespace, call: Callable[["Device"], _Result]) -> _Result:
     from splittune.device import Device, FrontRuntime
     from splittune.device.data_directory import DataDirectory
     from splittune.device.enrollment import CredentialStore
@@ -56,13 +98,17 @@ def _complete_text(arguments: argparse.Namespace) -> "Completion":
     runtime = FrontRuntime(arguments.bundle_directory) if arguments.bundle_directory else None
     credential, serial_number = read_credential(arguments.credential), arguments.serial_number
 
-    def run_device(data_directory: Path) -> "Completion":
+    def run_device(data_directory: Path) -> _Result:
         with Device(
-            arguments.url, credential, data_directory, serial_number=serial_number, runtime=runtime
+            arguments.url,
+            credential,
+            data_directory,
+            arguments.notes or (),
+            serial_number=serial_number,
+            notes_format=get_notes_format(arguments),
+            runtime=runtime,
         ) as device:
-            return device.request_completion(
-                arguments.text, arguments.max_tokens, arguments.timeout_seconds or ..., arguments.weights
-            )
+            return call(device)
 
     if arguments.data_directory is not None:
         try:

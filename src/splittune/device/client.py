@@ -19,6 +19,7 @@ from splittune.common.credentials import Credential
 from splittune.common.errors import SplittuneError
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
+from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest, FrontDescription
 from splittune.protocol.connection import (
     PROGRESS_HEADERS,
     ConnectionFailedError,
@@ -38,8 +39,6 @@ from splittune.protocol.messages import (
     HistoryRequest,
     IssuedCredential,
     JobDescription,
-    Prediction,
-    PredictRequest,
     Refusal,
     RefusalCause,
     Rejection,
@@ -69,7 +68,16 @@ _MAX_DAMAGED_DOWNLOAD_COUNT = 10  # Behind a load balancer, one URL stands for s
 
 _Reply = TypeVar("_Reply")
 _REPLY_DECODER = msgspec.msgpack.Decoder(
-    Grant | Ack | HistoryPage | Prediction | JobDescription | IssuedCredential | Refusal | Rejection
+    Grant
+    | Ack
+    | HistoryPage
+    | FrontDescription
+    | Candidates
+    | CacheMiss
+    | JobDescription
+    | IssuedCredential
+    | Refusal
+    | Rejection
 )
 
 logger = logging.getLogger(__name__)
@@ -146,15 +154,15 @@ class DeviceClient:
         response = self._send_request(
             name, msgspec.msgpack.encode(request), {"Authorization": bearer.authorization}
         )
-        if response.status == HTTPStatus.NOT_FOUND:
-            raise UnknownRequestError(
-                f"{self.request_url} has no /v1/{name}; upgrade the pool to release 0.4.0"
-            )
-        return self._decode_reply(response, IssuedCredential)
+        return self._decode_reply(self._check_known_request(response), IssuedCredential)
 
     def record_progress(self) -> None:
         """Call where an operation has advanced and can resume. Raises RetryableError unless it may go on."""
         self.progress_count += 1
+        self.check_continuation()
+
+    def check_continuation(self) -> None:
+        """Call between the requests of an operation. Raises RetryableError unless it may go on."""
         if not self.should_continue():
             raise RetryableError(f"the call was interrupted after a request of /v1/{self.request_name}", 0.0)
 
@@ -207,8 +215,12 @@ class DeviceClient:
     def read_history(self, request: HistoryRequest) -> HistoryPage:
         return self._decode_reply(self._send_request("history", msgspec.msgpack.encode(request)), HistoryPage)
 
-    def predict_token(self, request: PredictRequest) -> Prediction:
-        return self._decode_reply(self._send_request("predict", msgspec.msgpack.encode(request)), Prediction)
+    def get_front(self) -> FrontDescription:
+        return self._decode_reply(self._check_known_request(self._send_request("front")), FrontDescription)
+
+    def complete_tree(self, request: CompleteRequest) -> Candidates | CacheMiss:
+        response = self._send_request("complete", msgspec.msgpack.encode(request))
+        return cast(Candidates | CacheMiss, self._decode_reply(response, Candidates, CacheMiss))
 
     def raise_with_backoff(self, message: str, waited_seconds: float = 0.0) -> NoReturn:
         """Raise RetryableError with a jittered delay that starts at 0 and doubles with each failure.
@@ -279,6 +291,13 @@ class DeviceClient:
             # It shrinks slowly, because a refusal or the retry of a committed step is answered at once.
             decayed_seconds = _RESPONSE_TIME_DECAY * self._response_seconds.get(name, 0)
             self._response_seconds[name] = max(time.monotonic() - start_time, decayed_seconds)
+
+    def _check_known_request(self, response: Response) -> Response:
+        if response.status == HTTPStatus.NOT_FOUND:
+            raise UnknownRequestError(
+                f"{self.request_url} has no /v1/{self.request_name}; upgrade the pool to release 0.4.0"
+            )
+        return response
 
     def _decode_reply(self, response: Response, *expected_types: type[_Reply]) -> _Reply:
         try:

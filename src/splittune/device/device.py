@@ -17,6 +17,8 @@ from splittune.common.checked_file import DamagedFileError
 from splittune.common.credentials import Credential, read_credential
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
+from splittune.device.completion.completer import Completion, PartialCompletion
+from splittune.device.completion.suggester import ReadyFront, Suggester, Suggestions
 from splittune.device.data_directory import DataDirectory
 from splittune.device.download import download_bundle, find_missing_files
 from splittune.device.enrollment import CredentialStore
@@ -26,9 +28,10 @@ from splittune.device.note_store import NoteStore
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
-from splittune.device.session import Completion, JobSession, PartialCompletion, StepResult, StepStatus
+from splittune.device.session import JobSession, StepResult, StepStatus
 from splittune.device.state import DeviceState, FrontState
 from splittune.notes.formats import DEFAULT_NOTES_FORMAT, NotesFormat
+from splittune.protocol.completions import MAX_WORD_COUNT
 from splittune.protocol.messages import JobDescription, RefusalCause, RejectionCause, WeightKind
 
 _FLAG_POLL_SECONDS = 0.1
@@ -94,6 +97,8 @@ class Device:
         self._server_list_hash: int | None = 0  # Of the saved list; None if it may be outdated.
         self._attempt_start_time = 0.0  # Of the latest attempt of a step.
         self._session: JobSession | None = None
+        self._suggester: Suggester | None = None
+        self._suggester_lock = threading.Lock()
         self._closed_step_count = 0  # Of the previous session, while the next one is being opened.
         with contextlib.ExitStack() as resources:
             resources.enter_context(lock_directory(self._directory.path))
@@ -282,9 +287,9 @@ class Device:
                 self._session.get_state().warm_up()
 
     def complete(self, text: str, max_token_count: int = 32, timeout_seconds: _Timeout = ...) -> str:
-        """Return the greedy continuation of an unfinished note, using the device's own front.
+        """Return the greedy continuation of an unfinished note, which may end inside a word.
 
-        The pool uses the checkpoint that an operator has pinned, or else its latest version.
+        It uses the device's own front, with an operator's pinned checkpoint or else the latest version.
         timeout_seconds applies as in `synchronize`.
         """
         return self.request_completion(text, max_token_count, timeout_seconds).text
@@ -306,6 +311,23 @@ class Device:
             timeout_seconds,
         )
 
+    def suggest(self, text: str, count: int = 3, timeout_seconds: float | None = 1.0) -> Suggestions:
+        """Return up to count whole words that extend the last word of text, or that follow its final space.
+
+        They come from the model and the device's notes, or from the notes alone if the pool refuses or does
+        not answer within timeout_seconds. Later calls then return at once, until the pool answers again.
+        """
+        validate_text(text)
+        if not 1 <= count <= MAX_WORD_COUNT:
+            raise InvalidInputError(f"{count=} must be between 1 and {MAX_WORD_COUNT}")
+        deadline = _get_deadline(timeout_seconds)
+        with self._suggester_lock:
+            self._check_open()
+            suggester = self._suggester = self._suggester or self._create_suggester()
+        with contextlib.suppress(RetryableError), self._hold_lock(deadline=0.0):
+            self._notes.get_texts()  # Otherwise the step in progress has read them.
+        return suggester.suggest_words(text, count, deadline)
+
     def pause(self) -> None:
         """Start no further attempt of a step until `resume`. An attempt in progress completes."""
         self._is_paused = True
@@ -320,6 +342,8 @@ class Device:
     def close(self) -> None:
         """Stop, record the front's digest in the event log, and release data_directory."""
         self.stop()
+        if self._suggester is not None:
+            self._suggester.close()
         with self._lock:
             self._is_closed = True
             self._resources.close()
@@ -327,6 +351,27 @@ class Device:
     def _check_open(self) -> None:
         if self._is_closed:
             raise SplittuneError("the device is closed")
+
+    def _create_suggester(self) -> Suggester:
+        """Its connection starts at the server of the steps, and its failures stay out of the event log."""
+        servers, credential = self._client.connection.servers, self._credentials.credential
+        recorder = EventRecorder(credential.id, DeviceOptions())
+        client = DeviceClient([self._client.connection.url], credential, recorder, self._options)
+        client.has_reached_pool = True
+
+        def prepare_front(needs_check: bool) -> ReadyFront:
+            session = self._session
+            if needs_check or self._has_job_changed or not (session and session.get_confirmed_state()):
+                self._run_attempt(JobSession.restore_acks, time.time(), math.inf, client.should_continue)
+                session = self._session
+                client.connection.select_server(self._client.connection.url)
+            if session is None or not isinstance(state := session.get_confirmed_state(), FrontState):
+                raise RetryableError("the device is loading its front", 0.0)
+            client.connection.set_credential(self._credentials.credential)
+            client.connection.servers.set_announced_urls(servers.urls)
+            return ReadyFront(session.runtime, state)
+
+        return Suggester(self._notes, client, prepare_front)
 
     def _retry_operation(
         self,

@@ -4,10 +4,11 @@ import codecs
 import contextlib
 import logging
 import os
+import threading
 import time
 import zlib
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -39,6 +40,7 @@ class NoteSource:
         store: NoteStore | None = None,
     ) -> None:
         """notes is a path or the texts. Raises InvalidInputError or OSError if the file is unreadable."""
+        self._lock = threading.Lock()  # Held while the texts change.
         self._notes_format = notes_format
         self._temporary_directory = temporary_directory
         self._path: Path | None = None
@@ -92,6 +94,16 @@ class NoteSource:
 
     def get_texts(self) -> TextList:
         """Return the current notes: the same object for as long as notes are only appended."""
+        with self._lock:
+            return self._update_texts()
+
+    @contextlib.contextmanager
+    def hold_texts(self) -> Iterator[TextList]:
+        """Yield the latest result of `get_texts`, and keep it unchanged. Any thread may call this."""
+        with self._lock:
+            yield self._texts
+
+    def _update_texts(self) -> TextList:
         if self._path is not None:
             self.is_read_discarded = False
             try:

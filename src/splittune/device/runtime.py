@@ -52,7 +52,7 @@ class Graph:
         return np.asarray(self._session.run([bundle.ACTIVATIONS_OUTPUT_NAME], inputs, run_options)[0])
 
 
-class _Embedding:
+class Embedding:
     """Reads the rows of embedding.npy that a step needs."""
 
     def __init__(self, file: CheckedFile) -> None:
@@ -86,7 +86,7 @@ class FrontRuntime:
         self.thread_count = thread_count
         self.base_weights_path = directory / bundle.WEIGHTS_FILE_NAME
         self.tokenizer = NoteTokenizer(directory / bundle.TOKENIZER_FILE_NAME, self.manifest.delimiters)
-        self._embedding = _Embedding(self._files[bundle.EMBEDDING_FILE_NAME])
+        self.embedding = Embedding(self._files[bundle.EMBEDDING_FILE_NAME])
         self._sign_count = self.manifest.sign_count
         self._graph = Graph(self._files[bundle.GRAPH_FILE_NAME], thread_count)
 
@@ -146,7 +146,7 @@ class FrontRuntime:
     def _build_token_inputs(self, input_ids: npt.NDArray[np.integer], note_lengths: list[int]) -> GraphInputs:
         positions = [position for length in note_lengths for position in range(length)]
         return {
-            bundle.EMBEDDED_INPUT_NAME: self._embedding.read_rows(input_ids.tolist()),
+            bundle.EMBEDDED_INPUT_NAME: self.embedding.read_rows(input_ids.tolist()),
             bundle.POSITIONS_INPUT_NAME: np.array(positions, np.int64),
         }
 

@@ -17,9 +17,10 @@ import msgspec
 
 from splittune.common.checked_file import DamagedFileError
 from splittune.common.credentials import Credential
-from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.errors import SplittuneError
 from splittune.device.ack_log import AckRecord
 from splittune.device.client import DeviceClient, RejectedError, RetryableError
+from splittune.device.completion.completer import Completer, Completion, PartialCompletion
 from splittune.device.options import DeviceOptions
 from splittune.device.recorder import EventRecorder
 from splittune.device.runtime import FrontRuntime
@@ -50,7 +51,6 @@ from splittune.protocol.messages import (
     Grant,
     HistoryPage,
     HistoryRequest,
-    PredictRequest,
     RefusalCause,
     RejectionCause,
     SubmitRequest,
@@ -82,18 +82,6 @@ class StepResult:
     token_count: int = 0
     latency_seconds: float = 0.0  # From the step's due time to the receipt of its ack.
     sent_bytes: int = 0  # Upload bodies of all attempts.
-
-
-class Completion(NamedTuple):
-    text: str  # The continuation, without the prompt.
-    version: int  # Of the back that predicted the last token.
-    weights: WeightKind
-
-
-@dataclass
-class PartialCompletion:
-    token_ids: list[int] = field(default_factory=list)  # Of the prompt and its continuation.
-    pinned_version: int | None = None  # Of the continuation. None stands for the latest weights.
 
 
 class _EncodedUpload(NamedTuple):
@@ -135,7 +123,9 @@ class JobSession:
         self._client = client
         self._recorder = recorder
         self._options = options
+        self._completer = Completer(runtime, client)
         self._state: DeviceState | None = None
+        self._confirmed_state: DeviceState | None = None
         self.step_count = 0  # Of the state. Another thread may read it during an attempt.
         self._ack_time: float | None = None  # Monotonic; None once the next step has started.
         self._idle_seconds = 0.0  # Between the latest ack and the start of the step after it.
@@ -158,6 +148,12 @@ class JobSession:
             if self._options.record_periodic_digests:
                 self.record_digest("start")
         return self._state
+
+    def get_confirmed_state(self) -> DeviceState | None:
+        """Return the state if the pool has confirmed its acks since it was loaded. Thread-safe."""
+        return (
+            state if (state := self._state) is self._confirmed_state and not self.runtime.is_damaged else None
+        )
 
     def attempt_step(self) -> StepResult:
         """Try to get the next step acked. Raises RetryableError, or RejectedError if no retry can help."""
@@ -218,50 +214,16 @@ class JobSession:
         elif acks:
             logger.info("Replaying %d steps from the pool's history", len(acks))
             self._commit_acks(acks, note_keys)
+        self._confirmed_state = state
 
     def complete_text(
         self, text: str, max_token_count: int, weights: WeightKind | None, partial: PartialCompletion
     ) -> Completion:
-        """Return up to max_token_count predicted tokens after text, ending at the end of the note.
-
-        A retry with the same partial continues after its tokens. A change of the pin discards them.
-        """
-        tokenizer = self.runtime.tokenizer
-        max_input_count = self.runtime.manifest.device.max_step_tokens
-        # A space belongs to the token after it, so the model never saw a trailing one in training.
-        prompt_ids = tokenizer.encode_text(text.strip())
-        if len(prompt_ids) >= max_input_count:
-            raise InvalidInputError(f"text has {len(prompt_ids)} tokens; the limit is {max_input_count - 1}")
+        """See `Completer.complete_text`."""
         self.restore_acks()
         state = self.get_state()
-        assert isinstance(state, FrontState), "a prediction needs a front"
-        token_ids = partial.token_ids
-        token_ids[: len(prompt_ids)] = prompt_ids
-        end_index = min(len(prompt_ids) + max_token_count, max_input_count)
-        while len(token_ids) < end_index:
-            activations = self.runtime.compute_activations(
-                state.front, [tokenizer.start_of_text_id, *token_ids]
-            )
-            request = PredictRequest(
-                job_id=self.job_id,
-                activations=activations.tobytes(),
-                weights=weights,
-                last_ticket=state.last_ticket,
-            )
-            prediction = self._client.predict_token(request)
-            previous_version = partial.pinned_version
-            partial.pinned_version = prediction.version if prediction.is_pinned else None
-            if partial.pinned_version != previous_version and len(token_ids) > len(prompt_ids):
-                del token_ids[len(prompt_ids) :]
-                continue
-            if prediction.token_id == tokenizer.end_of_text_id:
-                break
-            token_ids.append(prediction.token_id)
-            if len(token_ids) < end_index:
-                self._client.record_progress()
-        continuation = tokenizer.decode_continuation(prompt_ids, token_ids[len(prompt_ids) :])
-        continuation = continuation.lstrip() if text[-1:].isspace() else continuation
-        return Completion(continuation, prediction.version, prediction.weights)
+        assert isinstance(state, FrontState), "a completion needs a front"
+        return self._completer.complete_text(state, text, max_token_count, weights, partial)
 
     def record_digest(self, reason: str) -> None:
         state = self._state
@@ -388,7 +350,7 @@ class JobSession:
                 self._accept_grant(ack.next_grant, ack.sequence + 1)
                 if ack.next_grant.upload_url is not None:
                     self._client.prepare_connection()
-        self.step_count = ack.sequence
+        self.step_count, self._confirmed_state = ack.sequence, self._state
         return result
 
     def _commit_acks(self, acks: Sequence[Ack], note_keys: Sequence[tuple[int, ...]]) -> None:

@@ -175,7 +175,8 @@ class FrontState(DeviceState):
         return ComputedStep(payload, step.note_keys, local_keys)
 
     def is_intact(self) -> bool:
-        return self.front.is_intact and self._is_packer_intact
+        with self.front.lock:  # A suggestion may be adding the deferred updates.
+            return self.front.is_intact and self._is_packer_intact
 
     def has_notes(self) -> bool:
         """Read new notes, and return whether any note is below the pass limit."""

@@ -13,6 +13,7 @@ import numpy as np
 from splittune.common.buffers import Buffer
 from splittune.common.errors import InvalidInputError
 from splittune.engine.codecs import build_update, view_update
+from splittune.engine.decoder import Decoder
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_limits import build_calibration_steps, compute_limits
 from splittune.engine.interface import NonFiniteStepsError, RoundProgress, StepScore
@@ -54,6 +55,7 @@ class Engine:
         self.workers = WorkerPool(settings.thread_count)
         packed_weights = PackedWeights(*split, settings.product_types, adapter_rank)
         self.frozen_matrices = FrozenMatrices(packed_weights)
+        self.decoder = Decoder(*split, packed_weights)
         # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
         calibration = self.workers.submit(
             build_calibration_steps,
@@ -180,7 +182,6 @@ class Engine:
             self._scheduler.run_round(payloads[:1], lambda tile_index, gradient: None, RoundControl())
         self.store.discard_staged(self.store.version)  # Forces a repacking.
         self.frozen_matrices.pack_matrices(weights, self.workers)
-        self.frozen_matrices.compile_product()
         tokens = self._scheduler.run_round(payloads[1:], lambda tile_index, gradient: None, RoundControl())
         self._scheduler.max_gradient_sizes[:] = compute_limits(tokens.gradient_sizes)
         progress = RoundProgress(round_token_count=1, trained_token_count=0, token_budget=1, update_count=0)

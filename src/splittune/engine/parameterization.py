@@ -5,7 +5,6 @@ A frozen matrix exists in memory only in its packed form.
 """
 
 from collections import ChainMap
-from collections.abc import Sequence
 
 import numpy as np
 import numpy.typing as npt
@@ -16,8 +15,6 @@ from splittune.engine.kernels.program import frozen_weights
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.tiles import load_tensor, split_range
 from splittune.engine.workers import WorkerPool
-from splittune.inference.numpy_operations import Array as FloatArray
-from splittune.inference.numpy_operations import NumpyOperations
 from splittune.job.adapters import DOWN_SUFFIX, UP_SUFFIX
 from splittune.job.architecture import WeightShapes
 from splittune.model.weight_arrays import WeightArrays, WeightSource
@@ -68,27 +65,3 @@ class FrozenMatrices:
 
         names = list(reversed(shapes))  # The head takes longest.
         return dict(zip(names, workers.run_tasks(pack_matrix, names), strict=True))
-
-    def compile_product(self) -> None:
-        """Otherwise the first completion would wait for the compiler."""
-        for name, (_, depth) in list(self._packed_weights.frozen_shapes.items())[:1]:
-            frozen_weights.multiply_inputs(self._packed_weights, name, np.zeros((1, depth), np.float32))
-
-    def build_operations(self, trained_weights: WeightSource, note_lengths: Sequence[int]) -> NumpyOperations:
-        """Return operations on the whole back, for float32 values. Any thread may use them."""
-        return _BackOperations(self._packed_weights, trained_weights, note_lengths)
-
-
-class _BackOperations(NumpyOperations):
-    """Multiplies by a frozen matrix as exactly as a round does."""
-
-    def __init__(
-        self, packed_weights: PackedWeights, weights: WeightSource, note_lengths: Sequence[int]
-    ) -> None:
-        super().__init__(packed_weights.architecture, weights, note_lengths)
-        self._packed_weights = packed_weights
-
-    def multiply_inputs(self, matrix_name: str, inputs: FloatArray) -> FloatArray:
-        if matrix_name in self._packed_weights.frozen_shapes:
-            return frozen_weights.multiply_inputs(self._packed_weights, matrix_name, inputs)
-        return super().multiply_inputs(matrix_name, inputs)

@@ -68,14 +68,11 @@ class NumpyOperations:
         return embeddings
 
     def apply_linear(self, name: str, inputs: Array) -> Array:
-        outputs = self.multiply_inputs(f"{name}.weight", inputs)
+        outputs = inputs @ self._get_weight(f"{name}.weight").T
         down_name, up_name = get_factor_names(name)
         if down_name in self._weights:
             outputs += inputs @ self._get_weight(down_name).T @ self._get_weight(up_name)
         return self._add_bias(name, outputs)
-
-    def multiply_inputs(self, matrix_name: str, inputs: Array) -> Array:
-        return inputs @ self._get_weight(matrix_name).T
 
     def apply_norm(self, name: str, inputs: Array) -> Array:
         if self.architecture.norm_kind == NormKind.LAYER:

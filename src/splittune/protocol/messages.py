@@ -11,6 +11,7 @@
 | `POST /v1/history`                | `HistoryRequest` | `HistoryPage`          |
 | `POST /v1/predict`                | `PredictRequest` | `Prediction`           |
 
+Devices before 0.4.0 send `predict`. Later ones use `protocol.completions`.
 Statuses 429 and 503 carry a `Refusal` and `Retry-After`; other 4xx statuses carry a `Rejection`.
 Sequences and step numbers start at 1. Versions start at 0, the base weights.
 """

@@ -44,6 +44,22 @@ class RequestCounters(msgspec.Struct, kw_only=True):
     disk_written_bytes: int = 0
 
 
+class CompletionMetrics(msgspec.Struct, kw_only=True):
+    """A word takes one search, and a search takes one request for each level of its tree of rows."""
+
+    core_limit: float = 0.0
+    core_seconds: float = 0.0
+    search_count: int = 0
+    request_count: int = 0  # Answered ones.
+    request_seconds: float = 0.0  # Their total time in this server.
+    refusal_count: int = 0
+    cache_miss_count: int = 0
+    batch_count: int = 0
+    row_count: int = 0  # Of the answered requests.
+    computed_row_count: int = 0  # The others came from the cache.
+    cache_bytes: int = 0
+
+
 class ServerMetrics(msgspec.Struct, frozen=True, kw_only=True):
     epoch: int | None  # This, snapshot_version and copy_count are None until it has read the pool's record.
     version: int
@@ -68,6 +84,7 @@ class ServerMetrics(msgspec.Struct, frozen=True, kw_only=True):
     phase_seconds: dict[str, float]  # Recent mean of each round phase.
     max_event_loop_lag_seconds: float  # Recent.
     counters: RequestCounters
+    completions: CompletionMetrics = msgspec.field(default_factory=CompletionMetrics)
 
 
 class ServerStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -13,6 +13,8 @@ from pathlib import Path
 from splittune.common.secrets import SecretsDirectory
 from splittune.engine.trainer import EngineTrainer, load_engine
 from splittune.engine.workers import lower_thread_priority
+from splittune.inference.token_table import TokenTable
+from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.server_cost import estimate_server_cost
 from splittune.job.settings import JobDirectory, JobSettings
 from splittune.protocol.access import read_access_rules
@@ -27,10 +29,11 @@ from splittune.replication.member import Member
 from splittune.replication.ports import MetadataStore
 from splittune.server.admission.scheduler import StepScheduler
 from splittune.server.admission.steps import StepService
-from splittune.server.checkpoints.prediction import Predictor
 from splittune.server.checkpoints.replicator import CheckpointReplicator
 from splittune.server.checkpoints.revert import Reverter
 from splittune.server.checkpoints.store import CheckpointStore
+from splittune.server.completions.service import CompletionService
+from splittune.server.completions.weights import WeightSelector
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.supervisor import FrontEndSupervisor
 from splittune.server.monitoring.curves import HeldoutCurve
@@ -64,7 +67,7 @@ class Services:
     checkpoints: CheckpointStore
     replicator: CheckpointReplicator
     reverter: Reverter
-    predictor: Predictor
+    completions: CompletionService
     heldout_curve: HeldoutCurve
     status: StatusCollector
     tile_count: int
@@ -93,8 +96,11 @@ async def open_services(
         stack.callback(trainer.close)
         peers = PeerClient(secrets, network.get_client_context)
         stack.push_async_callback(peers.close)
-        # Above the compute threads' priority, a prediction would stall one of them (journal/0230).
-        executor = stack.enter_context(ThreadPoolExecutor(1, "predict", lower_thread_priority))
+        # Above the compute threads' priority, a completion would stall one of them (journal/0230).
+        executor = stack.enter_context(ThreadPoolExecutor(1, "complete", lower_thread_priority))
+        await asyncio.to_thread(trainer.engine.decoder.compile_kernel)
+        tokenizer_path = config.job.bundle_directory / TOKENIZER_FILE_NAME
+        table = TokenTable.from_tokenizer(tokenizer_path.read_bytes(), settings.architecture.vocabulary_size)
 
         info = MemberInfo(
             member_id=config.member_id,
@@ -140,6 +146,15 @@ async def open_services(
         )
         await checkpoints.load_files()
         replicator = CheckpointReplicator(member, checkpoints, pool.get_request_timeout_seconds())
+        completions = CompletionService(
+            settings=settings,
+            member=member,
+            selector=WeightSelector(member, reader, checkpoints, pool.target_round_seconds),
+            decoder=trainer.engine.decoder,
+            table=table,
+            executor=executor,
+            thread_count=trainer.engine.settings.thread_count,
+        )
         registry = ServerRegistry(metadata)
         reporter = ServerReporter(
             release=registry.release,
@@ -150,6 +165,7 @@ async def open_services(
             network=network,
             front_end=front_end,
             list_checkpoint_sha256s=checkpoints.list_held_sha256s,
+            get_completion_metrics=completions.get_metrics,
         )
         heldout_curve = HeldoutCurve(metadata)
         yield Services(
@@ -175,9 +191,7 @@ async def open_services(
                 shapes=settings.get_trained_shapes(),
                 timeout_seconds=pool.get_request_timeout_seconds(),
             ),
-            predictor=Predictor(
-                settings, member, reader, checkpoints, executor, trainer.engine.frozen_matrices
-            ),
+            completions=completions,
             heldout_curve=heldout_curve,
             status=StatusCollector(settings, info, reporter, peers, heldout_curve, registry),
             tile_count=len(trainer.tile_sizes),

@@ -14,8 +14,9 @@ import torch
 from splittune.common.durability import hash_file
 from splittune.device import Device
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
+from splittune.protocol.completions import Candidate
 from splittune.protocol.identifiers import derive_device_key, derive_seed
-from splittune.protocol.messages import Ack, Prediction, RefusalCause, RejectionCause, StepPayload
+from splittune.protocol.messages import Ack, RefusalCause, RejectionCause, StepPayload
 from tests.clients.android.driver import JavaError, Jvm
 from tests.device.fake_pool import (
     FakePool,
@@ -323,26 +324,45 @@ def test_training_returns_when_the_budget_is_spent(open_device, pool):
 
 def test_completion_equals_that_of_the_python_client(open_device, pool, tmp_path):
     def pin_version(execute):
-        return Prediction(token_id=execute().token_id, version=7, is_pinned=True)
+        return msgspec.structs.replace(execute(), version=7, is_pinned=True)
 
     device = open_device(notes=NOTES)
     device.train(3)
-    results = []
+    results, activations = [], []
     with Device(pool.urls, pool.credential, tmp_path / "python") as python_device:
         for complete in (python_device.request_completion, device.complete):
             pool.predicted_token_ids.extend(
                 [70, 71, 221, 73, 74, 160, 0]
             )  # 160 starts an incomplete character.
-            pool.faults["predict"].extend([pass_request, drop_request, *[pin_version] * 6])
+            pool.faults["complete"].extend([pass_request, drop_request, *[pin_version] * 6])
             completion = complete("größe of pallet ", 32, 600)
             fields = completion if isinstance(completion, dict) else completion._asdict()
-            results.append((fields, [request.activations for request in pool.predict_requests]))
-            pool.predict_requests.clear()
+            requests, pool.complete_requests = pool.complete_requests, []
+            activations.append(np.frombuffer(b"".join(request.activations for request in requests), "<f2"))
+            erased = {"front_id": b"", "activations": b"", "last_ticket": b""}
+            results.append((fields, [msgspec.structs.replace(request, **erased) for request in requests]))
 
     assert results[0] == results[1] and results[0][0]["text"] == "ij"
-    assert np.frombuffer(results[0][1][0], "<f2").any()
+    assert activations[0].any()
+    np.testing.assert_allclose(*activations, rtol=1e-3, atol=1e-6)  # The graph and NumPy differ in rounding.
     with pytest.raises(JavaError, match="the limit is 255"):
         device.complete("~" * 300, 32, 600)
+
+
+@pytest.mark.parametrize("text", ["", "pallet ", "aisle 4 pa", "größe", " short  p", "~" * 300 + " p"])
+def test_suggestions_equal_those_of_the_python_client(open_device, pool, tmp_path, text):
+    notes = ["pallet damaged", "aisle 4 pallet", "pallet packed", "short pick", "4 pairs", "pallet damaged"]
+    pool.predicted_words = [Candidate(probability=0.6, text="llet"), Candidate(probability=0.15, text="x")]
+    device = open_device(notes=notes)
+    with Device(pool.urls, pool.credential, tmp_path / "python", notes) as python_device:
+        for source in ("model", "notes"):
+            expected, result = python_device.suggest(text, 3, 600), device.suggest(text, 3, 600)
+
+            assert (result["source"], result.get("version")) == (source, expected.version)
+            assert result["words"] == pytest.approx(dict(expected.words)) and expected.source == source
+            pool.faults["complete"].extend([refuse_request(RefusalCause.OVERLOADED, 600)] * 2)
+
+    assert pool.complete_requests[0].token_ids == pool.complete_requests[1].token_ids
 
 
 def test_completion_times_out_without_a_pool(open_device, pool):

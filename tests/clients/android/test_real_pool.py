@@ -3,6 +3,8 @@
 import random
 import time
 
+import pytest
+
 from splittune.device import Device
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.protocol.events import DigestEvent, TimeoutEvent, read_events
@@ -61,10 +63,16 @@ def test_kills_lose_no_ack_and_no_note(tmp_path):
                 assert notes.items() <= device.getNotes().items()
                 device.train(2)
                 digest, completion = device.compute_digest(), device.complete("pallet 7", 4, 600)
+                suggestions, stored_texts = device.suggest("pallet da", 3, 600), device.getNotes().values()
             with jvm.open_device(tmp_path / "replacement", pool.urls, credential) as device:
                 assert device.compute_digest() == digest
         with Device(pool.urls, credential, tmp_path / "python") as device:
             assert device.request_completion("pallet 7", 4, None)._asdict() == completion
+            device.add_notes(stored_texts)
+            expected_words = dict(device.suggest("pallet da", 3, None).words)
+            assert (
+                suggestions["words"] == pytest.approx(expected_words, rel=0.01) and len(expected_words) == 3
+            )
             assert device.compute_digest() == digest and device.step_count >= step_count + 2
         report = run_json_command("verify", tmp_path, *(f"--url={url}" for url in pool.urls))
 

@@ -122,6 +122,8 @@ def test_continuation_has_only_whole_characters(tokenizer, has_byte_fallback, tm
         tokenizer = NoteTokenizer(tmp_path / "tokenizer.json", (0, 0))
     prompt_ids, token_ids = tokenizer.encode_text("北区"), tokenizer.encode_text("货架")
 
-    continuations = [tokenizer.decode_continuation(prompt_ids, token_ids[:count]) for count in range(7)]
+    continuations = [
+        tokenizer.decode_continuation(prompt_ids, prompt_ids + token_ids[:count]) for count in range(7)
+    ]
 
     assert continuations == ["", "", "", "货", "货", "货", "货架"]

@@ -20,6 +20,7 @@ from splittune.job.bundle import NoteDelimiters
 from splittune.job.device_settings import DeviceSettings
 
 _MAX_LOCAL_KEYS_PER_STEP = 128  # Every server receives them, also when a whole fleet is upgraded at once.
+_MAX_WORD_TOKEN_COUNT = 16
 _LENGTH_SAMPLE_SIZE = 128
 _CALIBRATION_NOTE_COUNT = 1000
 _CALIBRATION_ITERATION_COUNT = 3
@@ -38,18 +39,30 @@ class NoteTokenizer:
     def encode_text(self, text: str) -> list[int]:
         return list(self._tokenizer.encode(text, add_special_tokens=False).ids)
 
+    def encode_prompt(self, text: str, max_position_count: int) -> list[int]:
+        """Encode an unfinished note, or only its end if that would leave too few positions for a word."""
+        token_ids = self.encode_text(text.strip())
+        return token_ids[-max(max_position_count - _MAX_WORD_TOKEN_COUNT, max_position_count // 2) :]
+
+    def get_definition(self) -> str:
+        """Return the content of a `tokenizer.json`."""
+        return str(self._tokenizer.to_str())
+
     def decode_tokens(self, token_ids: Sequence[int]) -> str:
         return str(self._tokenizer.decode(list(token_ids)))
 
+    def has_same_text(self, first_ids: Sequence[int], second_ids: Sequence[int]) -> bool:
+        return self.decode_tokens(first_ids) == self.decode_tokens(second_ids)
+
     def decode_continuation(self, prompt_ids: Sequence[int], token_ids: Sequence[int]) -> str:
-        """Return the text that token_ids add to the prompt, up to the first incomplete character."""
-        # Some tokenizers drop the leading space of the first token that they decode, and one incomplete
-        # character makes some decode all of the byte tokens before it as U+FFFD.
+        """Return the text of token_ids after that of the prompt, up to the first incomplete character."""
+        # One incomplete character makes some tokenizers decode all of the byte tokens before it as U+FFFD.
         prompt = self.decode_tokens(prompt_ids)
-        texts = (self.decode_tokens([*prompt_ids, *token_ids[:end]]) for end in range(len(token_ids) + 1))
-        return max(
-            (text[len(prompt) :].partition("\ufffd")[0] for text in texts if text.startswith(prompt)), key=len
+        texts = (self.decode_tokens(token_ids[:end]) for end in range(len(token_ids) + 1))
+        continuations = (
+            text[len(prompt) :].partition("\ufffd")[0] for text in texts if text.startswith(prompt)
         )
+        return max(continuations, key=len, default="")
 
     def encode_segments(self, text: str, max_token_count: int) -> list[TokenIds]:
         """Return the note between its two delimiters, split into segments that overlap by one token.

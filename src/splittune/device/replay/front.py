@@ -6,6 +6,7 @@ Training, recovery, export and verification all update weights through `Front.ap
 import hashlib
 import itertools
 import math
+import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -45,8 +46,9 @@ class Update(NamedTuple):
 
 
 class Front:
-    """Defers updates until the weights are read, because a batch costs far less per step. Not thread-safe.
+    """Defers updates until the weights are read, because a batch costs far less per step.
 
+    A thread other than the one that applies steps must hold `lock` while it uses the weights.
     It allocates the weights when they are first read, and at the latest at step DECAY_INTERVAL_STEPS.
     """
 
@@ -65,6 +67,7 @@ class Front:
         BLAS.
         """
         self.manifest = manifest
+        self.lock = threading.RLock()
         self.is_intact = True  # False after an exception during an update. Reading the weights then raises.
         self._base_file = CheckedFile(base_weights) if isinstance(base_weights, Path) else base_weights
         self._thread_count = thread_count
@@ -99,6 +102,10 @@ class Front:
 
     def apply_steps(self, steps: Iterable[tuple[int, float]]) -> None:
         """Apply (seed, scalar) pairs in order. The result does not depend on when the weights are read."""
+        with self.lock:
+            self._apply_steps(steps)
+
+    def _apply_steps(self, steps: Iterable[tuple[int, float]]) -> None:
         rule = self._step_rule
         for seed, scalar in steps:
             self._updates.append(Update(seed, rule.compute_next_coefficient(float(scalar))))
@@ -127,6 +134,10 @@ class Front:
 
     def add_pending_updates(self) -> None:
         """Allocate the weights if necessary, and add the deferred updates to them."""
+        with self.lock:
+            self._add_pending_updates()
+
+    def _add_pending_updates(self) -> None:
         if not self.is_intact:
             raise SplittuneError("an update of the front was interrupted; replay it into a new Front")
         if not self._weights:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 
 import msgspec
 from aiohttp import web
@@ -12,17 +12,20 @@ from splittune.common.checked_file import CheckedFile
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
 from splittune.job.bundle import BUNDLE_FILE_NAMES, LEGACY_GRAPH_FILE_NAME
+from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
     HistoryRequest,
     JobDescription,
+    Prediction,
     PredictRequest,
     RefusalCause,
     RejectionCause,
 )
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import stream_file
+from splittune.server.completions.requests import build_front_description, convert_prediction, decode_tree
 from splittune.server.frontend.validation import PayloadValidator
 from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
 from splittune.server.replies import (
@@ -51,6 +54,7 @@ class DeviceApi:
         paths = [*(directory / name for name in BUNDLE_FILE_NAMES), *directory.glob(LEGACY_GRAPH_FILE_NAME)]
         self._bundle_files = {path.name: CheckedFile(path) for path in paths}
         self._validator = PayloadValidator(services.settings)
+        self._front_description = build_front_description(services.job, services.settings)
         self._history_readers: set[int] = set()
         self._history_slots = asyncio.Semaphore(_MAX_CONCURRENT_HISTORY_READS)
         self._current_ledger = SharedCall(services.member.wait_until_current, _ACCESS_CHECK_INTERVAL_SECONDS)
@@ -59,7 +63,9 @@ class DeviceApi:
         return [
             web.get("/v1/bundle/{name}", self._wrap_handler(self._get_bundle_file)),
             web.post("/v1/history", self._wrap_handler(self._read_history)),
-            web.post("/v1/predict", self._wrap_handler(self._predict_token)),
+            web.post("/v1/predict", self._wrap_handler(self._predict_token, counts_overload=False)),
+            web.get("/v1/front", self._wrap_handler(self._describe_front)),
+            web.post("/v1/complete", self._wrap_handler(self._complete_tree, counts_overload=False)),
         ]
 
     async def describe_job(self, caller: Caller) -> JobDescription:
@@ -79,7 +85,9 @@ class DeviceApi:
         await self._current_ledger.wait_for_call()
         await self._services.steps.check_access(caller)
 
-    async def _check_lineage(self, caller: Caller, message: HistoryRequest | PredictRequest) -> None:
+    async def _check_lineage(
+        self, caller: Caller, message: HistoryRequest | PredictRequest | CompleteRequest
+    ) -> None:
         """Refuse the read, and stop the pool, if message's ticket proves a commit that the pool lacks."""
         services, job_id = self._services, self._services.settings.job_id
         check_job(message.job_id, job_id)
@@ -87,8 +95,11 @@ class DeviceApi:
             await services.steps.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=True)
             await services.steps.check_access(caller)
 
-    def _wrap_handler(self, handler: _DeviceHandler) -> Handler:
-        """Add authentication, revocation and error responses to handler."""
+    def _wrap_handler(self, handler: _DeviceHandler, *, counts_overload: bool = True) -> Handler:
+        """Add authentication, revocation and error responses to handler.
+
+        Completions count their own refusals for lack of capacity, which say nothing about that of training.
+        """
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             site = None
@@ -101,7 +112,8 @@ class DeviceApi:
                 return await handler(request, caller)
             except REQUEST_ERRORS as error:
                 reply = convert_error(error)
-                self._services.statistics.record_failure(reply, site)
+                if counts_overload or reply.cause not in (RefusalCause.OVERLOADED, RefusalCause.RATE_LIMITED):
+                    self._services.statistics.record_failure(reply, site)
                 return encode_response(reply)
 
         return handle_request
@@ -161,12 +173,41 @@ class DeviceApi:
             await read_body(request, self._validator.max_body_size_bytes), PredictRequest
         )
         await self._check_lineage(caller, message)
-        try:
+        with _reject_invalid_payload():
             self._validator.validate_prompt(message.activations)
-        except InvalidInputError as error:
-            raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
-        prediction = await self._services.predictor.predict_token(
-            caller.device_key, message.activations, message.weights
+        hidden_size = self._services.settings.architecture.hidden_size
+        reply = await self._run_search(caller, convert_prediction(message, hidden_size))
+        assert isinstance(reply, Candidates), "the request has all rows"
+        token_id = reply.candidates[0].token_ids[-1]
+        return encode_response(
+            Prediction(
+                token_id=token_id, version=reply.version, weights=reply.weights, is_pinned=reply.is_pinned
+            )
         )
+
+    async def _describe_front(self, request: web.Request, caller: Caller) -> web.Response:
+        return encode_response(self._front_description)
+
+    async def _complete_tree(self, request: web.Request, caller: Caller) -> web.Response:
+        message = decode_message(
+            await read_body(request, self._validator.max_body_size_bytes), CompleteRequest
+        )
+        await self._check_lineage(caller, message)
+        return encode_response(await self._run_search(caller, message))
+
+    async def _run_search(self, caller: Caller, message: CompleteRequest) -> Candidates | CacheMiss:
+        with _reject_invalid_payload():
+            tree = decode_tree(message, self._services.settings)
+            if message.activations:
+                self._validator.validate_float16_values("activations", message.activations)
+        reply = await self._services.completions.complete_tree(caller.device_key, message, tree)
         await self._services.steps.check_access(caller)
-        return encode_response(prediction)
+        return reply
+
+
+@contextlib.contextmanager
+def _reject_invalid_payload() -> Iterator[None]:
+    try:
+        yield
+    except InvalidInputError as error:
+        raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error

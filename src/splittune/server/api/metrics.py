@@ -17,6 +17,7 @@ from prometheus_client.registry import Collector
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
 from splittune.protocol.messages import RefusalCause, RejectionCause
 from splittune.protocol.status import (
+    CompletionMetrics,
     FirstPassMetrics,
     JobState,
     PoolStatus,
@@ -72,6 +73,7 @@ def encode_metrics(status: PoolStatus) -> bytes:
         server_samples.add_sample("server_coordinator", "1 for the coordinator", server.is_coordinator)
         if server.figures:
             _add_server(server_samples, server.figures)
+            _add_completions(server_samples, server.figures.completions)
     sites = heapq.nlargest(MAX_SITE_COUNT, status.sites, key=lambda site: site.acked_step_count)
     for site in sites:
         _add_site(samples.bind_labels(site=site.site), site)
@@ -202,6 +204,23 @@ def _add_server(samples: _Samples, figures: ServerMetrics) -> None:
         add_sample("server_refusals_total", "Retryable refusals", count, cause=cause)
     for cause, count in (dict.fromkeys(map(str, RejectionCause), 0) | counters.rejection_counts).items():
         add_sample("server_rejections_total", "Rejected requests", count, cause=cause)
+
+
+def _add_completions(samples: _Samples, figures: CompletionMetrics) -> None:
+    for name, description, value in (
+        ("core_limit", "Cores that completions may use", figures.core_limit),
+        ("core_seconds_total", "CPU time of their batches", figures.core_seconds),
+        ("searches_total", "Finished searches for words or a token", figures.search_count),
+        ("requests_total", "Answered requests", figures.request_count),
+        ("request_seconds_total", "Time of the answered requests in the server", figures.request_seconds),
+        ("refusals_total", "Requests refused for lack of capacity", figures.refusal_count),
+        ("cache_misses_total", "Requests that had to be sent again in full", figures.cache_miss_count),
+        ("batches_total", "Computed batches", figures.batch_count),
+        ("rows_total", "Tokens of the answered requests", figures.row_count),
+        ("computed_rows_total", "Tokens that did not come from the cache", figures.computed_row_count),
+        ("cache_bytes", "Size of the cached prompts", figures.cache_bytes),
+    ):
+        samples.add_sample(f"completion_{name}", description, value)
 
 
 def _add_site(samples: _Samples, site: SiteStatus) -> None:

@@ -1,1 +1,1 @@
-"""Stored checkpoints of the model, and predictions from them."""
+"""Stored checkpoints of the model."""

@@ -41,6 +41,7 @@ _MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
 _MAX_DOWNLOAD_COUNT = 512
 _MAX_FORWARDED_REQUEST_COUNT = 256  # For each role.
+_MAX_COMPLETION_COUNT = 64  # The last of them waits 0.13 s for its start.
 _MAX_ANONYMOUS_REQUEST_COUNT = 1_024  # Two seconds of requests. A refused health check removes the server.
 _MAX_ENROLLMENT_COUNT = 2_048  # Each waits for about three rounds.
 _MAX_SESSION_COUNT = 100_000
@@ -83,6 +84,7 @@ class Router:
         self._gateway = gateway
         self._download_forwarder = Forwarder(api_address, _MAX_DOWNLOAD_COUNT)
         self._device_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
+        self._completion_forwarder = Forwarder(api_address, _MAX_COMPLETION_COUNT)
         self._operator_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._monitor_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._enrollment_forwarder = Forwarder(api_address, _MAX_ENROLLMENT_COUNT)
@@ -177,9 +179,11 @@ class Router:
                     caller, path, await self._read_body(request, caller, max_size_bytes), has_heartbeats
                 )
                 return encode_response(reply)
+            case "POST", "/v1/complete" | "/v1/predict":
+                body = await self._read_body(request, caller, self._max_upload_bytes)
+                return await self._completion_forwarder.forward_request(request, body)
             case "POST", path:
-                max_size_bytes = self._max_upload_bytes if path == "/v1/predict" else _MAX_SMALL_BODY_BYTES
-                body = await self._read_body(request, caller, max_size_bytes)
+                body = await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES)
                 forwarder = self._enrollment_forwarder if path == "/v1/renew" else self._device_forwarder
                 return await forwarder.forward_request(request, body)
             case "GET" | "HEAD", "/v1/job":

@@ -78,8 +78,8 @@ class PayloadValidator:
         self._validate_size("plus", payload.plus, payload.encoding, token_count, plus_row_size)
         self._validate_size("minus", payload.minus, payload.encoding, token_count, minus_row_size)
         if payload.encoding is Encoding.FLOAT16:
-            self._validate_float16_values("plus", payload.plus)
-            self._validate_float16_values("minus", payload.minus)
+            self.validate_float16_values("plus", payload.plus)
+            self.validate_float16_values("minus", payload.minus)
         elif not compute_magnitude_bound(payload) <= self._max_activation:
             # The bound is not tight, so the decoded values decide.
             for name, values in zip(
@@ -92,7 +92,7 @@ class PayloadValidator:
         token_count = len(activations) // row_size
         self._validate_token_count(token_count)
         self._validate_size("activations", activations, Encoding.FLOAT16, token_count, row_size)
-        self._validate_float16_values("activations", activations)
+        self.validate_float16_values("activations", activations)
 
     def _validate_token_count(self, token_count: int) -> None:
         if not 1 <= token_count <= self._max_step_tokens:
@@ -110,7 +110,7 @@ class PayloadValidator:
                 f"[token_count={token_count}, hidden_size={self._hidden_size}]"
             )
 
-    def _validate_float16_values(self, name: str, activations: bytes) -> None:
+    def validate_float16_values(self, name: str, activations: bytes) -> None:
         # Float16 magnitudes order as their bit patterns do, with NaN last. NumPy's integer maximum is
         # vectorized and its float16 maximum is not.
         magnitude_bits = (np.frombuffer(activations, "<u2") & _FLOAT16_MAGNITUDE_MASK).max()

@@ -9,7 +9,7 @@ import psutil
 
 from splittune.engine.trainer import EngineTrainer
 from splittune.protocol.control import get_pinned_checkpoint
-from splittune.protocol.status import JobState, ServerMetrics
+from splittune.protocol.status import CompletionMetrics, JobState, ServerMetrics
 from splittune.replication.adapters.transport.network import TcpNetwork
 from splittune.replication.interface import MemberState
 from splittune.replication.member import Member
@@ -51,6 +51,7 @@ class ServerReporter:
     network: TcpNetwork
     front_end: FrontEndUsage
     list_checkpoint_sha256s: Callable[[], list[str]] = list
+    get_completion_metrics: Callable[[], CompletionMetrics] = CompletionMetrics
 
     def get_job_state(self) -> JobState:
         if not self.member.is_serving:
@@ -100,6 +101,7 @@ class ServerReporter:
                 peer_sent_bytes=self.network.sent_bytes,
                 disk_written_bytes=process.io_counters().write_bytes if psutil.LINUX else 0,
             ),
+            completions=self.get_completion_metrics(),
         )
         return ServerReport(
             member_id=status.member_id,

@@ -1,12 +1,10 @@
 package org.splittune.client;
 
 import java.io.IOException;
-import java.nio.FloatBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import org.splittune.client.tokenizer.Tokenizer;
 
 /**
  * Completes one prefix greedily, with a request for each token. It starts again if the job or the pin
@@ -16,9 +14,10 @@ final class Completer {
 
   private final String prefix;
   private final int maxTokenCount;
-  private final List<Integer> tokenIds = new ArrayList<>(); // Of the prompt and its continuation.
-  private String jobId;
-  private int promptCount;
+  private TreeSearch search;
+  private List<Integer> promptIds;
+  private boolean hasFirstToken;
+  private int addedCount; // Of the tokens that add text.
   private Long pinnedVersion;
 
   Completer(String prefix, int maxTokenCount) {
@@ -27,59 +26,49 @@ final class Completer {
   }
 
   /** Returns null until the completion has ended. */
-  Completion requestToken(JobState state, PoolClient client) throws IOException {
-    Manifest manifest = state.manifest;
-    if (!manifest.jobId.equals(jobId)) {
-      tokenIds.clear();
-      // A space belongs to the token after it, so the model never saw a trailing one in training.
-      tokenIds.addAll(state.bundle.tokenizer.encodeText(Note.normalizeText("prefix", prefix)));
-      promptCount = tokenIds.size();
-      if (promptCount >= manifest.maxStepTokens) {
+  Completion requestToken(TreeSearch currentSearch, PoolClient client) throws IOException {
+    Manifest manifest = currentSearch.state.manifest;
+    Tokenizer tokenizer = currentSearch.state.bundle.tokenizer;
+    if (search != currentSearch) {
+      promptIds = tokenizer.encodeText(Note.normalizeText("prefix", prefix));
+      if (promptIds.size() >= manifest.maxStepTokens) {
         throw new IllegalArgumentException(
-          "prefix has " + promptCount + " tokens; the limit is " + (manifest.maxStepTokens - 1)
+          "prefix has " + promptIds.size() + " tokens; the limit is " + (manifest.maxStepTokens - 1)
         );
       }
-      jobId = manifest.jobId;
+      search = currentSearch;
+      search.startSearch("prefix", Collections.singletonList(promptIds), Note.endsWithSpace(prefix), 1, null);
+      hasFirstToken = false;
+      addedCount = 0;
     }
-    int[] inputs = Stream.concat(Stream.of(manifest.startOfTextId), tokenIds.stream())
-      .mapToInt(Integer::intValue)
-      .toArray();
-    FloatBuffer passes = state.bundle.graph.computePasses(
-      state.front,
-      Collections.singletonList(inputs),
-      0,
-      0
-    );
-    byte[] activations = Encodings.encodePasses(passes, manifest.hiddenSize, Encodings.FLOAT16)[0];
-    Message request = Message.of(
-      "job_id",
-      jobId,
-      "activations",
-      activations,
-      "last_ticket",
-      state.getLastTicket()
-    );
-    Message prediction = client.sendMessage("predict", request.toBytes(), "prediction");
-
-    Long previousVersion = pinnedVersion;
-    pinnedVersion = prediction.getFlag("is_pinned") ? prediction.getLong("version") : null;
-    if (!Objects.equals(pinnedVersion, previousVersion) && tokenIds.size() > promptCount) {
-      tokenIds.subList(promptCount, tokenIds.size()).clear();
+    Message reply = search.requestLevel(client);
+    if (reply == null) {
       return null;
     }
-    int tokenId = (int) prediction.getLong("token_id");
-    if (tokenId != manifest.endOfTextId) {
-      tokenIds.add(tokenId);
-      if (tokenIds.size() - promptCount < maxTokenCount && tokenIds.size() < manifest.maxStepTokens) {
-        return null;
-      }
+
+    Long previousVersion = pinnedVersion;
+    pinnedVersion = reply.getFlag("is_pinned") ? reply.getLong("version") : null;
+    if (hasFirstToken && !Objects.equals(pinnedVersion, previousVersion)) {
+      search = null;
+      return null;
     }
-    String text = state.bundle.tokenizer.decodeContinuation(tokenIds, promptCount);
-    boolean endsWithSpace = !prefix.isEmpty() && Note.isWhitespace(prefix.charAt(prefix.length() - 1));
+    List<Message> candidates = reply.getMessages("candidates");
+    List<Integer> tokenIds = candidates.isEmpty() ? promptIds : candidates.get(0).getIntegers("token_ids");
+    boolean hasEnded = !tokenIds.isEmpty() && tokenIds.get(tokenIds.size() - 1) == manifest.endOfTextId;
+    tokenIds = hasEnded ? tokenIds.subList(0, tokenIds.size() - 1) : tokenIds;
+    if (hasFirstToken || !tokenizer.decodeTokens(tokenIds).equals(tokenizer.decodeTokens(promptIds))) {
+      addedCount++;
+    }
+    hasFirstToken = true;
+    if (!hasEnded && addedCount < maxTokenCount && tokenIds.size() < manifest.maxStepTokens) {
+      search.startSearch("token", Collections.singletonList(tokenIds), false, 1, reply.getLong("version"));
+      return null;
+    }
+    String text = tokenizer.decodeContinuation(promptIds, tokenIds);
     return new Completion(
-      endsWithSpace ? text.replaceFirst("^\\s+", "") : text,
-      prediction.getLong("version"),
-      prediction.getString("weights")
+      Note.endsWithSpace(prefix) ? text.replaceFirst("^\\s+", "") : text,
+      reply.getLong("version"),
+      reply.getString("weights")
     );
   }
 }

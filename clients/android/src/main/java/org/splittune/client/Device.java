@@ -32,6 +32,7 @@ public final class Device implements Closeable {
   // Between the background thread's checks for notes and permission.
   private static final double WAITING_SECONDS = 1;
   private static final double FINISHED_SECONDS = 60;
+  private static final double OFFLINE_SECONDS = 5; // Until a suggestion asks the pool again.
   private static final Logger LOGGER = Logger.getLogger("splittune");
 
   private final Resources resources = new Resources();
@@ -45,6 +46,8 @@ public final class Device implements Closeable {
   private volatile Progress status; // Only its state and error are current.
   // Of training. It outlasts a call of train.
   private volatile double nextAttemptTime = Double.NEGATIVE_INFINITY;
+  private volatile double nextSuggestionTime = Double.NEGATIVE_INFINITY;
+  private volatile String suggestionFailure = "";
   private volatile boolean isClosed;
   private Thread thread; // Of start; null after stop.
 
@@ -111,16 +114,57 @@ public final class Device implements Closeable {
     return Suggestions.findContinuations(store.getNotesAfter(0), prefix, maxCount);
   }
 
-  /** Returns the model's greedy continuation of prefix. Training waits meanwhile. */
+  /** Returns the model's greedy continuation of prefix, which may end inside a word. Training waits meanwhile. */
   public Completion complete(String prefix, int maxTokenCount, double timeoutSeconds) throws IOException {
     Note.normalizeText("prefix", prefix);
     requirePositive("maxTokenCount", maxTokenCount);
     Completer completer = new Completer(prefix, maxTokenCount);
     double startTime = Clock.getMonotonicSeconds();
     return retryOperation(timeoutSeconds, () -> {
-      JobState state = runner.attemptSynchronization(startTime);
-      return state == null ? null : completer.requestToken(state, runner.client);
+      TreeSearch search = runner.prepareSearch(startTime);
+      return search == null ? null : completer.requestToken(search, runner.client);
     });
+  }
+
+  /**
+   * Returns up to count whole words that extend the last word of text, or that follow its final space. They
+   * come from the stored notes alone if the pool refuses, or if it or a step in progress takes longer than
+   * timeoutSeconds. After a failure of the pool, calls return at once for some seconds.
+   */
+  public WordSuggestions suggest(String text, int count, double timeoutSeconds) throws IOException {
+    if (count < 1 || count > WordSuggester.MAX_WORD_COUNT) {
+      throw new IllegalArgumentException(
+        "count=" + count + " must be between 1 and " + WordSuggester.MAX_WORD_COUNT
+      );
+    }
+    BooleanSupplier isCancelled = createTimeout(timeoutSeconds);
+    checkOpen();
+    WordSuggester suggester = new WordSuggester(store.getNotesAfter(0), text, count);
+    if (Clock.getMonotonicSeconds() < nextSuggestionTime) {
+      return suggester.suggestFromNotes(suggestionFailure);
+    }
+    if (!acquireLock(isCancelled)) {
+      return suggester.suggestFromNotes("another call was in progress until the timeout");
+    }
+    try {
+      while (!isCancelled.getAsBoolean()) {
+        WordSuggestions result = runner.runAttempt(() -> {
+          TreeSearch search = runner.prepareSearch(-Double.MAX_VALUE); // One comparison with the pool suffices.
+          return search == null ? null : suggester.requestLevel(search, runner.client);
+        }, isCancelled);
+        if (result != null) {
+          return result;
+        }
+      }
+      return suggester.suggestFromNotes("the pool did not answer within the timeout");
+    } catch (RetryException error) {
+      suggestionFailure = error.getMessage();
+      nextSuggestionTime =
+        Clock.getMonotonicSeconds() + (error.refusalCause.isEmpty() ? OFFLINE_SECONDS : error.delaySeconds);
+      return suggester.suggestFromNotes(error.getMessage());
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -283,11 +327,7 @@ public final class Device implements Closeable {
 
   /** It holds the lock throughout, since a step between two tokens would delay each by a round. */
   private <T> T retryOperation(double timeoutSeconds, JobRunner.Operation<T> operation) throws IOException {
-    requirePositive("timeoutSeconds", timeoutSeconds);
-    double deadline = Clock.getMonotonicSeconds() + timeoutSeconds;
-    Thread caller = Thread.currentThread();
-    BooleanSupplier isCancelled = () ->
-      isClosed || caller.isInterrupted() || Clock.getMonotonicSeconds() >= deadline;
+    BooleanSupplier isCancelled = createTimeout(timeoutSeconds);
     String lastFailure = "";
     if (acquireLock(isCancelled)) {
       try {
@@ -311,6 +351,13 @@ public final class Device implements Closeable {
       "timeout",
       "the call was interrupted or exceeded timeoutSeconds=" + timeoutSeconds + lastFailure
     );
+  }
+
+  private BooleanSupplier createTimeout(double timeoutSeconds) {
+    requirePositive("timeoutSeconds", timeoutSeconds);
+    double deadline = Clock.getMonotonicSeconds() + timeoutSeconds;
+    Thread caller = Thread.currentThread();
+    return () -> isClosed || caller.isInterrupted() || Clock.getMonotonicSeconds() >= deadline;
   }
 
   private BooleanSupplier createStopCondition() {

@@ -34,6 +34,7 @@ final class JobRunner implements Closeable {
   private final Resources jobResources = new Resources();
   private BundleDownload download; // Null if the pool must be asked for its job.
   private StepSession session; // Null until the job is opened.
+  private TreeSearch search; // Of that session; null until its first completion.
   private long serverListHash; // Of the saved list.
   private boolean isServerListDue;
   private double historyTime = Double.NEGATIVE_INFINITY; // When the log last equaled the pool's list.
@@ -150,6 +151,15 @@ final class JobRunner implements Closeable {
     return prepareFront() == null ? session.state : null;
   }
 
+  /** Like attemptSynchronization, and returns the search of that front. */
+  TreeSearch prepareSearch(double startTime) throws IOException {
+    if (attemptSynchronization(startTime) == null) {
+      return null;
+    }
+    search = search == null ? new TreeSearch(session.state) : search;
+    return search;
+  }
+
   /** Frees the job's memory. The next attempt opens it again. */
   void releaseJob() throws IOException {
     try {
@@ -231,6 +241,7 @@ final class JobRunner implements Closeable {
 
   private void discardJob() throws IOException {
     session = null;
+    search = null;
     download = null;
     historyTime = Double.NEGATIVE_INFINITY;
     client.connection.close();

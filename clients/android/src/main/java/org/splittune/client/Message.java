@@ -107,6 +107,16 @@ final class Message {
       .collect(Collectors.toList());
   }
 
+  List<Integer> getIntegers(String key) throws SplittuneException {
+    return convertIntegers(streamArray(key));
+  }
+
+  List<List<Integer>> getIntegerLists(String key) throws SplittuneException {
+    return streamArray(key)
+      .map(value -> convertIntegers(value.asArrayValue().list().stream()))
+      .collect(Collectors.toList());
+  }
+
   List<Message> getMessages(String key) throws SplittuneException {
     return streamArray(key)
       .map(value -> new Message(value.asMapValue().map()))
@@ -124,6 +134,10 @@ final class Message {
       throw new SplittuneException("invalid_message", "a message lacks the key " + key + " of type " + type);
     }
     return value;
+  }
+
+  private static List<Integer> convertIntegers(Stream<Value> values) {
+    return values.map(value -> value.asIntegerValue().toInt()).collect(Collectors.toList());
   }
 
   private static Value convertValue(Object value) {

@@ -52,4 +52,8 @@ final class Note {
   static boolean isWhitespace(char character) {
     return Character.isWhitespace(character) || Character.isSpaceChar(character) || character == 0x85;
   }
+
+  static boolean endsWithSpace(String text) {
+    return !text.isEmpty() && isWhitespace(text.charAt(text.length() - 1));
+  }
 }

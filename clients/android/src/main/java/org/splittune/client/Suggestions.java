@@ -21,7 +21,7 @@ final class Suggestions {
    */
   static List<String> findContinuations(List<Note> notes, String prefix, int maxCount) {
     String context = Note.normalizeText("prefix", prefix);
-    context += !context.isEmpty() && Note.isWhitespace(prefix.charAt(prefix.length() - 1)) ? " " : "";
+    context += !context.isEmpty() && Note.endsWithSpace(prefix) ? " " : "";
     Map<String, Integer> counts = countContinuations(notes, context, false);
     Deque<String> shorterContexts = new ArrayDeque<>();
     for (

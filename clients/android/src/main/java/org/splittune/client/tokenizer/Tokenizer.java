@@ -64,11 +64,11 @@ public final class Tokenizer {
   /**
    * Returns the text that tokenIds add after its first promptCount ids, up to the first incomplete character.
    */
-  public String decodeContinuation(List<Integer> tokenIds, int promptCount) {
+  public String decodeContinuation(List<Integer> promptIds, List<Integer> tokenIds) {
     // One incomplete character makes a byte-fallback decoder replace all adjacent byte tokens.
-    String prompt = decodeTokens(tokenIds.subList(0, promptCount));
+    String prompt = decodeTokens(promptIds);
     String longest = "";
-    for (int end = promptCount + 1; end <= tokenIds.size(); end++) {
+    for (int end = 1; end <= tokenIds.size(); end++) {
       String text = decodeTokens(tokenIds.subList(0, end)) + '\uFFFD';
       if (text.startsWith(prompt) && text.length() > prompt.length()) {
         String continuation = text.substring(prompt.length(), text.indexOf('\uFFFD', prompt.length()));

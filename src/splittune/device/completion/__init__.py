@@ -1,0 +1,1 @@
+"""Completions and word suggestions, from the model or from the device's own notes."""
