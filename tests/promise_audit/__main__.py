@@ -19,14 +19,24 @@ from pathlib import Path
 import msgspec
 
 from splittune.common.secrets import create_secrets
-from tests.promise_audit import disks, enrollment, faults, large_rounds, operations, slow_servers, streaming
+from tests.promise_audit import (
+    disks,
+    enrollment,
+    faults,
+    large_rounds,
+    operations,
+    slow_servers,
+    steering,
+    streaming,
+)
 from tests.promise_audit.deployment import Deployment
 from tests.promise_audit.recorder import Record
 from tests.promise_audit.workload import Workload
 
 _SCENARIO_TIMEOUT_SECONDS = 120
 _TIMEOUT_FACTORS = {"submit_large_batches": 2, "verify_deeply": 2}  # These are limited by the CPU.
-_TIMEOUT_FACTORS["enroll_and_renew_during_faults"] = 3  # It has four faults.
+# These have four faults each.
+_TIMEOUT_FACTORS |= dict.fromkeys(["enroll_and_renew_during_faults", "change_settings", "revert_weights"], 3)
 _SUITES = {
     "disks": [
         faults.kill_coordinator,
@@ -117,6 +127,7 @@ _SUITES = {
         streaming.cut_power_before_states_arrive,
     ],
     "enrollment": [enrollment.enroll_and_renew_during_faults],
+    "steering": [steering.change_settings, steering.revert_weights, faults.kill_all_and_delete_two_disks],
     "24-servers": [
         faults.kill_coordinator,
         faults.pause_coordinator,
@@ -133,7 +144,7 @@ _ROLLBACKS = {"operations": operations.restore_backup, "float32": operations.rol
 # With 7 servers, one zone has enough servers to form a pool by itself.
 _SERVER_COUNTS = {"slow": 8, "history": 7, "handover": 7, "reference": 3, "large-rounds": 3}
 _SERVER_COUNTS |= {"streaming": 6, "24-servers": 24}
-_SUITES_WITH_FILE_SYSTEMS = ("file-systems", "streaming", "enrollment")
+_SUITES_WITH_FILE_SYSTEMS = ("file-systems", "streaming", "enrollment", "steering")
 _ADDITIONAL_COVERAGE = {
     "slow": [
         "recomputed rounds with dropped steps",
@@ -146,6 +157,7 @@ _ADDITIONAL_COVERAGE = {
         "recomputed rounds with steps of the previous version",
         "recomputed rounds with a result before all optimizer states",
     ],
+    "steering": ["replays of a revert"],
     "history": ["replays of a weight decay past the horizon"],
     "large-rounds": ["recomputed large batches", "controls with large batches"],
 }

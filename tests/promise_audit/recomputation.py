@@ -6,6 +6,7 @@ splittune supplies the tiles' coordinates and the text of rehearsal steps. Its e
 again, because rounding can hide a scalar's version from any other implementation.
 """
 
+import copy
 import math
 import struct
 from collections import Counter, defaultdict
@@ -71,7 +72,8 @@ def check_scalar_correlation(findings: Findings) -> None:
 class RoundChecker:
     def __init__(self, job: dict, directory: Path, record: Record, findings: Findings) -> None:
         self._job, self._directory, self._record, self._findings = job, directory, record, findings
-        self._settings = job["training"]
+        self._settings = dict(job["training"])
+        self._setting_values: dict[str, float] = {}  # Those that an operator has changed, by full name.
         self._is_float32 = job["pool"]["precision"] == "float32"
         has_bfloat16 = "avx512_bf16" in Path("/proc/cpuinfo").read_text()
         self._muon_dtype = torch.bfloat16 if has_bfloat16 and not self._is_float32 else torch.float32
@@ -123,7 +125,17 @@ class RoundChecker:
         teacher_versions = {int.from_bytes(key[:4], "little") for key in generated["payload_hash"].tolist()}
         parent_versions = steps["scored_version"] + steps["version_lag"]
         stale_versions = set(steps["scored_version"][steps["version_lag"] > 0].tolist())
+        reverts = {item["version"]: item["checkpoint_version"] for item in final_version["reverts"]}
+        saved_weights = {}  # The live and the averaged matrices, by version.
         for version in range(final_version["version"] + 1):
+            if version in reverts:
+                self._restore_weights(saved_weights[reverts[version]])
+            if version in reverts.values():
+                saved_weights[version] = copy.deepcopy([self._live.matrices, self._average.matrices])
+            for change in final_version["setting_changes"]:
+                if change["version"] == version:
+                    name, value = change["name"], change["value"]
+                    self._setting_values[name] = self._settings[name.removeprefix("training.")] = value
             self._check_reads([item for item in reads if item.response["version"] == version])
             if version in teacher_versions:
                 self._teachers[version] = {
@@ -150,6 +162,13 @@ class RoundChecker:
             self._has_previous_update = bool(len(round_steps))
         for engine in self._engines:
             engine.close()
+
+    def _restore_weights(self, saved_matrices: list[dict]) -> None:
+        for tensors, matrices in zip((self._live, self._average), saved_matrices, strict=True):
+            for name, matrix in matrices.items():
+                tensors.matrices[name][:] = matrix
+        self._last_updates = [b""] * len(self._tiles)
+        self._findings.counts["Coverage: replays of a revert"] += 1
 
     def _check_reads(self, reads: list[Exchange]) -> None:
         for kind, tensors in (("live", self._live), ("average", self._average)) if reads else ():
@@ -251,6 +270,7 @@ class RoundChecker:
             trained_token_count=self._token_count - token_count,
             token_budget=1,  # The default schedule reads none.
             update_count=self._update_count - 1,
+            setting_values=self._setting_values,
         )
         for index, tile in enumerate(tiles):
             update = self._engines[0].compute_update(

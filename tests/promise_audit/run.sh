@@ -31,7 +31,7 @@ PYTHON
 
 exit_code=0
 for suites in "slow handover ${reference_job:+reference}" "disks old-disks links random" "operations replacement float32 history" \
-    "file-systems streaming enrollment" 24-servers ${reference_job:+large-rounds}; do
+    "file-systems streaming enrollment steering" 24-servers ${reference_job:+large-rounds}; do
     pids=()
     for suite in $suites; do
         job_directory=$output_directory/$suite-job

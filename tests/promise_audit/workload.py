@@ -68,7 +68,7 @@ class Workload:
 
     async def call_operator(self, path: str, body: dict | None = None, url: str | None = None) -> dict:
         """Retry until url, or any server, answers with status 200."""
-        if body is not None:
+        if body and "after_version" not in body:
             body = body | {"after_version": (await self.call_operator("version"))["version"]}
         while True:
             exchange = await self._send_request(url or self.rng.choice(self.deployment.urls), path, body)
