@@ -7,11 +7,15 @@ import pytest
 
 from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
+from splittune.engine.kernels.program import task_queue
 from splittune.engine.scheduler import RoundControl
+from splittune.operations.verification.executors import repeat_update, score_batch
+from splittune.protocol.messages import Encoding
 from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
 
 ARCHITECTURE = ARCHITECTURES["neox"]
 PAYLOADS = generate_payloads(ARCHITECTURE, 200, max_note_length=60)
+FLOAT16_PAYLOADS = generate_payloads(ARCHITECTURE, 20, seed=1, max_note_length=60, encoding=Encoding.FLOAT16)
 PROGRESS = RoundProgress(
     round_token_count=10**5, trained_token_count=10**6, token_budget=10**9, update_count=9
 )
@@ -88,3 +92,39 @@ def test_no_step_is_stale_once_the_new_version_is_packed(step_count):
             compute_steps(engine, PAYLOADS[:step_count], version=1, max_stale_step_count=30)
             == expected_result
         )
+
+
+def test_stale_float16_steps_keep_their_version_through_a_commit_and_in_verification(monkeypatch):
+    payloads = PAYLOADS[:10] + FLOAT16_PAYLOADS + PAYLOADS[10:]
+    with open_engine("auto") as engine:
+        tiles = [bytes(engine.export_tile(index)) for index in range(len(engine.tiles))]
+        updates = {index: engine.store.get_last_update(1, index) for index in range(len(tiles))}
+        expected_result = compute_steps(engine, payloads, version=1, max_stale_step_count=30)
+    with open_engine("auto") as engine:
+        publish_microbatches = task_queue.publish_microbatches
+
+        def commit_and_publish(*arguments):
+            engine.store.commit_version(1)
+            publish_microbatches(*arguments)
+
+        with monkeypatch.context() as patches:
+            patches.setattr(task_queue, "publish_microbatches", commit_and_publish)
+            assert compute_steps(engine, payloads, version=1, max_stale_step_count=30) == expected_result
+        engine.store.apply_deferred()
+        assert not engine.store.has_deferred_versions  # The round has released its hold.
+
+        repeat_update(engine, tiles, updates, payloads[0])
+        assert score_batch(engine, payloads, stale_step_count=30) == expected_result
+
+    assert sum(score.version_lag for score in expected_result[0]) > 20
+
+
+def test_float16_step_is_not_stale_if_its_version_was_overwritten_before_the_round():
+    with open_engine("auto") as engine:
+        engine.store.commit_version(1)
+        payloads = PAYLOADS[:10] + FLOAT16_PAYLOADS + PAYLOADS[10:]
+        scores, _ = compute_steps(engine, payloads, max_stale_step_count=30)
+        expected_scores, _ = compute_steps(engine, FLOAT16_PAYLOADS)
+
+    assert 0 < sum(score.version_lag for score in scores) <= 10
+    assert scores[10:30] == expected_scores

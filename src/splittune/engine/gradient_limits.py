@@ -7,6 +7,7 @@ from splittune.inference.definition import run_blocks
 from splittune.inference.numpy_operations import NumpyOperations, limit_blas_threads
 from splittune.job.architecture import Architecture
 from splittune.model.weight_arrays import WeightSource
+from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
 from splittune.protocol.messages import StepPayload
 
 # A limit is this multiple of the median size on random tokens (journal/0119, 0215).
@@ -39,12 +40,13 @@ def build_calibration_steps(
 
     def build_step(note_start: int, note_stop: int) -> StepPayload:
         tokens = slice(token_starts[note_start], token_starts[note_stop])
-        rows = hidden[tokens].astype("<f2").tobytes()
+        plus, minus = encode_passes(np.stack([hidden[tokens]] * 2, dtype=np.float32), DEFAULT_ENCODING)
         return StepPayload(
             note_lengths=note_lengths[note_start:note_stop].tobytes(),
             labels=labels[tokens].tobytes(),
-            plus=rows,
-            minus=rows,
+            plus=plus,
+            minus=minus,
+            encoding=DEFAULT_ENCODING,
         )
 
     later_steps = (build_step(index, index + 1) for index in range(first_stop, len(note_lengths)))

@@ -19,8 +19,10 @@ from splittune.engine.batches import (
     partition_notes,
 )
 from splittune.engine.interface import TOKENS_PER_STALE_TOKEN, StepFeed
+from splittune.engine.kernels.layers.uploads import IS_FLOAT16
 from splittune.engine.kernels.program.task_graph import Tokens
 from splittune.engine.kernels.program.task_queue import Int64Array
+from splittune.engine.weight_store import ArrayHold
 from splittune.protocol.messages import StepPayload
 
 
@@ -40,6 +42,7 @@ class RoundSteps:
         self._feed, self._fed_steps, self._concatenate = feed, feed.steps, concatenate
         self._max_chunk_token_count = max_chunk_token_count
         self._max_stale_step_count: int | None = None
+        self.stale_weights: ArrayHold | None = None  # For `unrounded_products`.
         self.max_fed_token_count = 0 if self.is_closed else max_fed_token_count
         self.stale_count = 0  # Of the leading microbatches.
         self.is_stale_count_final = True
@@ -60,8 +63,12 @@ class RoundSteps:
         """The number of leading microbatches whose tokens and version are certain."""
         return self._count_stable_microbatches() if self.is_stale_count_final else self.stale_count
 
-    def allow_stale_steps(self, max_step_count: int) -> None:
-        """max_step_count is of the initial payloads. Call it before any microbatch starts."""
+    def allow_stale_steps(self, max_step_count: int, weights: ArrayHold | None) -> None:
+        """max_step_count is of the initial payloads. Call it before any microbatch starts.
+
+        With weights, a float16 step can be stale only if they are acquired.
+        """
+        self.stale_weights = weights
         if len(self.partition.microbatch_starts) == 2:
             self._max_stale_step_count, self.is_stale_count_final = max_step_count, False
             self._update_stale_count()
@@ -104,6 +111,9 @@ class RoundSteps:
             step_stops = self.tokens.step_stops[
                 : self._max_stale_step_count + self._fed_steps.stale_step_count
             ]
+            is_float16 = self.tokens.upload_addresses[step_stops - 1, IS_FLOAT16]
+            if self.stale_weights and is_float16.any() and not self.stale_weights.acquire():
+                step_stops = step_stops[: is_float16.argmax()]
             token_count = token_starts[-1] if self.is_closed else math.inf
             self.stale_count = count_stale_microbatches(token_starts, step_stops, token_count)
             # The microbatches of the last steps that may be stale become stable only with later steps.

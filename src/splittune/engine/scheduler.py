@@ -34,7 +34,7 @@ from splittune.engine.round_resources import RoundLease, RoundResources
 from splittune.engine.round_steps import RestartError, RoundSteps
 from splittune.engine.tile_pipe import TilePipe
 from splittune.engine.tiles import VECTORS_NAME, Tile
-from splittune.engine.weight_store import WeightStore
+from splittune.engine.weight_store import ArrayHold, WeightStore
 from splittune.engine.workers import lower_thread_priority
 from splittune.protocol.messages import StepPayload
 
@@ -146,9 +146,13 @@ class RoundScheduler:
             with (
                 contextlib.suppress(RestartError),
                 self._resources.acquire_lease(version, control.cancellation) as lease,
+                contextlib.closing(ArrayHold(self._store, version - 1)) as stale_weights,
             ):
                 if version > 0 and (self._store.table.packed_versions == version - 1).all():
-                    steps.allow_stale_steps(control.max_stale_step_count)
+                    is_needed = self._trace.code.unrounded_bytes_per_row > 0
+                    steps.allow_stale_steps(
+                        control.max_stale_step_count, stale_weights if is_needed else None
+                    )
                 for start, stop in itertools.pairwise(steps.partition.microbatch_starts.tolist()):
                     outputs = Outputs(views, np.empty(len(self._tiles)), -1)
                     chunk = self._allocate_chunk(steps, range(start, stop), lease)
@@ -298,6 +302,8 @@ class RoundScheduler:
             while pipe.writer_count:
                 steps.report_progress(task_queue.get_backward_count(queue))
                 handle_values(pipe.read_values(), queue, outputs)
+                if steps.stale_weights and task_queue.has_finished_stale_microbatches(queue):
+                    steps.stale_weights.close()
                 if steps.read_feed():
                     self._publish_microbatches(steps, chunk, queue, lease)
         finally:

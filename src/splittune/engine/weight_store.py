@@ -59,6 +59,7 @@ class WeightStore:
             self.matrix_tile_indexes.setdefault(tile.matrix_name, set()).add(index)
         self._packed_weights, self._workers = packed_weights, workers
         self._stored_version = 0  # That of the arrays. Later committed versions are deferred.
+        self._storing_version: int | None = None  # That to which a commit is taking the arrays.
         self._hold_count = 0
         self._hold_condition = threading.Condition()
         self._has_any_average = False  # At the committed version.
@@ -108,16 +109,26 @@ class WeightStore:
 
     def hold_version(self) -> HeldVersion:
         """Return the committed version. The caller closes it soon."""
-
-        def release_hold() -> None:
-            with self._hold_condition:
-                self._hold_count -= 1
-                self._hold_condition.notify_all()
-
         with self._hold_condition:
             self._hold_count += 1
         shapes = self._packed_weights.shapes
-        return HeldVersion(self, shapes, self.version, self._last_updates.copy(), release_hold)
+        return HeldVersion(self, shapes, self.version, self._last_updates.copy(), self.release_hold)
+
+    def hold_arrays(self, version: int) -> bool:
+        """Return whether version is now readable by `weight_tiles.load_tile` until `release_hold`.
+
+        It refuses if the arrays have passed version, or if the next two commits could not be deferred.
+        """
+        with self._hold_condition:
+            array_version = self._storing_version or self._stored_version
+            is_held = version + 2 - MAX_DEFERRED_VERSION_COUNT <= array_version <= version
+            self._hold_count += is_held
+        return is_held
+
+    def release_hold(self) -> None:
+        with self._hold_condition:
+            self._hold_count -= 1
+            self._hold_condition.notify_all()
 
     def read_tile(self, version: int, tile_index: int) -> Sequence[Array]:
         """Return a tile's weights at a held or the committed version, followed by any average.
@@ -181,10 +192,8 @@ class WeightStore:
             )
         if version - self._stored_version > MAX_DEFERRED_VERSION_COUNT:
             self._wait_until_released()
-        if self._hold_count:
+        if not self._store_version(version):
             self._has_any_average = any(self._run_shares(partial(self._hash_version, version), updates))
-        else:
-            self._store_version(version)
         self._run_shares(lambda indexes: self._store_last_updates((i, updates[i]) for i in indexes), updates)
         self.version = version
         self._drop_stored_updates()
@@ -193,8 +202,7 @@ class WeightStore:
 
     def apply_deferred(self) -> None:
         """Add the deferred updates to the arrays, unless a version is held."""
-        if self.has_deferred_versions and not self._hold_count:
-            self._store_version(self.version)
+        if self.has_deferred_versions and self._store_version(self.version):
             self._drop_stored_updates()
 
     def discard_staged(self, version: int) -> None:
@@ -295,13 +303,20 @@ class WeightStore:
                 weight_tiles.move_staged_update(self.table, version, index, view.matrix.address)
                 updates[index] = view
 
-    def _store_version(self, version: int) -> None:
+    def _store_version(self, version: int) -> bool:
+        """Take the arrays to version, unless they are held. Return whether they have it."""
+
         def store_share(indexes: list[int]) -> None:
             _add_updates(self.table, self._list_deferred(version, indexes), version)
 
+        with self._hold_condition:
+            if self._hold_count:
+                return False
+            self._storing_version = version
         self._run_shares(store_share, range(len(self.tiles)))
-        self._stored_version = version
+        self._stored_version, self._storing_version = version, None
         self._finish_write()
+        return True
 
     def _finish_write(self) -> None:
         self._has_any_average = bool(self.table.has_average.any())
@@ -337,6 +352,22 @@ class WeightStore:
         indexes = list(indexes)
         task_count = min(len(indexes), self._workers.thread_count)
         return self._workers.run_tasks(function, [indexes[start::task_count] for start in range(task_count)])
+
+
+class ArrayHold:
+    """Calls `WeightStore.hold_arrays` when that is first needed. One thread uses it, and closes it."""
+
+    def __init__(self, store: WeightStore, version: int) -> None:
+        self._store, self._version, self._is_held = store, version, False
+
+    def acquire(self) -> bool:
+        self._is_held = self._is_held or self._store.hold_arrays(self._version)
+        return self._is_held
+
+    def close(self) -> None:
+        if self._is_held:
+            self._is_held = False
+            self._store.release_hold()
 
 
 def _add_updates(

@@ -15,6 +15,7 @@ from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.round_resources import RoundResources
 from splittune.job.architecture import ActivationKind, Architecture, NormKind
 from splittune.job.training_settings import TensorEncoding, TrainingSettings
+from splittune.protocol.messages import Encoding
 from tests.support.engines import (
     PROGRESS,
     build_settings,
@@ -106,6 +107,7 @@ def test_random_architecture_stays_within_its_memory(seed, precision, tolerance)
     with closing(Engine(dataclasses.replace(settings, training=training), weights)) as engine:
         for max_note_length in (2, 70):
             payloads = generate_payloads(architecture, int(rng.integers(1, 6)), seed, max_note_length)
+            payloads += generate_payloads(architecture, seed % 3, seed, max_note_length, Encoding.FLOAT16)
             scores, gradients = compute_round(engine, payloads)
         expected_scores, expected_gradients = compute_reference(settings, weights, payloads)
     with closing(Engine(settings, weights)) as engine:

@@ -51,7 +51,8 @@ def repeat_update(
     score_batch(engine, [step])
     for index, update in updates.items():
         engine.store.stage_update(1, index, update)
-    engine.store.commit_version(1)
+    with closing(engine.store.hold_version()):  # A stale float16 step reads the unpacked weights too.
+        engine.store.commit_version(1)
 
 
 def reduce_tiles(

@@ -24,6 +24,8 @@ HAS_AVX512_BYTES = "+avx512bw" in TARGET_FEATURES
 HAS_VNNI = "+avx512vnni" in TARGET_FEATURES or ("+avxvnni" in TARGET_FEATURES and not HAS_AVX512_BYTES)
 # AMD's cores, which alone have SSE4a, add vectors on two pipes that do not multiply.
 HAS_SEPARATE_ADDERS = "+avx512vnni" in TARGET_FEATURES and "+sse4a" in TARGET_FEATURES
+# Zen 5, unlike Zen 4, multiplies two registers a cycle, so its loops are limited by their instruction count.
+HAS_WIDE_MULTIPLIERS = HAS_SEPARATE_ADDERS and "+avxvnni" in TARGET_FEATURES
 HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
 
 # Without Numba's runtime, kernels cannot allocate, and threads do not contend for arrays' reference counts.

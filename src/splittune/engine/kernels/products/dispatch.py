@@ -135,7 +135,7 @@ def multiply_passes(
 
     The backward pass has no difference. The addend of difference may be the outputs of plus. Rows of bias and
     outputs are padded to whole panels. An integer product computes only the range columns, which starts at a
-    panel. A float32 product needs the whole range.
+    panel, and skips plus if the address of its inputs is 0. A float32 product needs the whole range.
     """
     if has_integer_codes(plus.inputs.element_type):
         integer_products.multiply_passes(weights, bias, plus, difference, columns)

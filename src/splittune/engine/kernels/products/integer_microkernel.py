@@ -32,6 +32,7 @@ from splittune.engine.kernels.codegen.compilation import (
     HAS_AVX512_BYTES,
     HAS_SEPARATE_ADDERS,
     HAS_VNNI,
+    HAS_WIDE_MULTIPLIERS,
     Intrinsic,
     define_intrinsic,
 )
@@ -79,9 +80,9 @@ BYTE_SPAN_LENGTH = SPAN_DEPTH // WORD_BYTES
 # The largest L2 norm of the 64 values that share an int16 sum. Rounding adds at most 4, and 181**2 < 2**15.
 MAX_SPAN_NORM = 176
 RUN_LENGTH = 4  # In words.
-# The sizes of the runs in 16 words of INT16. Each but the last starts with a pair.
-INT16_RUN_LENGTHS = (3, 3, 3, 3, 3, 1)
-INT16_PAIR_STARTS = tuple(itertools.accumulate(INT16_RUN_LENGTHS[:-2], initial=0))
+# The sizes of the runs in one iteration of INT16. Each but the last starts with a pair (journal/1881).
+INT16_RUN_LENGTHS = (3, 1) if HAS_WIDE_MULTIPLIERS else (3, 3, 3, 3, 3, 1)
+INT16_PAIR_STARTS = tuple(range(0, LANE_COUNT - 1, RUN_LENGTH if HAS_WIDE_MULTIPLIERS else 3))  # Of 16 words.
 _SHORTS = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
 _ROWS_PER_BASE = 6  # x86 addresses as many rows from one base register, and the stride times 1, 3 and 5.
 
@@ -281,8 +282,9 @@ class _Block:
         All rows at once would take every miss buffer, and stall the loop's own loads (journal/1622).
         """
         builder, shape = self._builder, self._shape
-        count = 1 if shape.is_int16 or shape.is_left_panel else 2  # A depth block of bytes has 8 iterations.
-        row_bytes = right.type(sum(shape.run_lengths) * self._right_stride // count)
+        step = sum(shape.run_lengths)
+        count = 1 if shape.is_int16 or step < LANE_COUNT else 2  # For bytes, that loop has 8 iterations.
+        row_bytes = right.type(step * self._right_stride // count)
         first_row = builder.udiv(builder.sub(right, self._right), row_bytes)
         with builder.if_then(builder.icmp_unsigned("<", first_row, right.type(shape.row_count))):
             for offset, operand, index in itertools.product(
@@ -325,7 +327,7 @@ class _Block:
                     builder.store(
                         emit_address(builder, line, min(step, RUN_LENGTH), stride), prefetch_address
                     )
-                if not shape.is_left_panel:  # Each run prefetches the next line of some left rows.
+                if step == LANE_COUNT:  # Each run prefetches the next line of some left rows.
                     for address in rows[run : shape.row_count : len(run_lengths)]:
                         prefetch_line(builder, emit_address(builder, address, 1, VECTOR_BYTES))
                 self._emit_run(rows[: shape.row_count], right, range(word, word + length))

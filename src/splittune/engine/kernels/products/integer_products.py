@@ -7,6 +7,7 @@ from splittune.engine.kernels.codegen.compilation import (
     HAS_AVX2,
     HAS_AVX512,
     HAS_SEPARATE_ADDERS,
+    HAS_WIDE_MULTIPLIERS,
     compile_inline,
     compile_kernel,
 )
@@ -58,10 +59,10 @@ from splittune.engine.kernels.products.layouts import (
 )
 from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 
-# The blocks of products with weights, whose iterations read one cache line of each left row. A CPU with
-# separate adders has INT7 operands instead of INT8.
+# The blocks of products with weights. Except on Zen 5, an iteration reads one cache line of each left row.
+# A CPU with separate adders has INT7 operands instead of INT8.
 if HAS_SEPARATE_ADDERS:
-    _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (LANE_COUNT // RUN_LENGTH))
+    _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (1 if HAS_WIDE_MULTIPLIERS else 4))
     _INT16_SHAPE = BlockShape(True, 11, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
     _GRADIENT_RUN_LENGTHS: tuple[int, ...] = (2, 1, 1)
 elif HAS_AVX2:
@@ -173,21 +174,21 @@ def multiply_passes(
     """See `dispatch.multiply_passes`. The outputs of plus also get the weights' terms."""
     depth, width, element_type = plus.inputs.column_count, plus.outputs.column_count, plus.inputs.element_type
     (start, stop), panel = columns, weights + get_panel_offset(depth, width, 0, columns[0], element_type)
-    pass_count = 2 if difference.inputs.address else 1
+    passes = range(0 if plus.inputs.address else 1, 2 if difference.inputs.address else 1)
     adds_plus_last = depth > DEPTH_BLOCK_SIZE and difference.addend.address == plus.outputs.address
     if adds_plus_last:
         difference = PassOperands(difference.inputs, ABSENT_MATRIX, difference.outputs)
     for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
         block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
         panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, element_type)
-        prefetch_bytes, next_depth = panel_bytes // pass_count, depth_start + DEPTH_BLOCK_SIZE
+        prefetch_bytes, next_depth = panel_bytes // len(passes), depth_start + DEPTH_BLOCK_SIZE
         for column in range(start, stop, PANEL_WIDTH):
             next_panel = panel + panel_bytes
             if column + PANEL_WIDTH >= stop and next_depth < depth:
                 next_panel = weights + get_panel_offset(depth, width, next_depth, start, element_type)
             elif column + PANEL_WIDTH >= stop and stop < width:  # Only for prefetching.
                 next_panel = weights + get_panel_offset(depth, width, 0, stop, element_type)
-            for index in range(pass_count):
+            for index in passes:
                 inputs, addend, outputs = difference if index else plus
                 addend = outputs if depth_start else addend
                 addend = slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend
@@ -197,7 +198,7 @@ def multiply_passes(
                     panel,
                     bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
                     index == 0,
-                    (next_panel + index * prefetch_bytes, prefetch_bytes),
+                    (next_panel + (index - passes.start) * prefetch_bytes, prefetch_bytes),
                 )
             if adds_plus_last and next_depth >= depth:
                 add_rows(

@@ -9,6 +9,7 @@ import numpy.typing as npt
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import cast_element_type
 from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     add_rows,
     clear_matrix,
@@ -18,10 +19,10 @@ from splittune.engine.kernels.codegen.matrices import (
 from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
 from splittune.engine.kernels.products import dispatch
 from splittune.engine.kernels.products.layouts import PassOperands, get_row_capacity
-from splittune.engine.kernels.program import shared_products
+from splittune.engine.kernels.program import shared_products, unrounded_products
 
 _STRIP_HEIGHT = 16
-MAX_OPERAND_COUNT = 8
+MAX_OPERAND_COUNT = 9
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
@@ -39,6 +40,7 @@ class Opcode(IntEnum):
     SUM = auto()  # two terms, their sum
     ROUND = auto()  # source, [subtrahend], [factors], the result in the type of a product
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
+    GATHER = auto()  # source, its float16 rows in Region.UNROUNDED
     ROW_NORMS = auto()  # source, the norm of each row
     SCALE_ROWS = auto()  # values, [a multiplier for each row], [a divisor for each row]
     NORM = auto()  # inputs, weight, [bias], outputs
@@ -55,7 +57,8 @@ class Opcode(IntEnum):
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     CLIP = auto()  # gradients, [row weights]
     # These work on the whole microbatch.
-    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference]
+    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
+    # [a target of GATHER]
     MULTIPLY = auto()
     PACK_INPUTS = auto()  # source, packed, [bias gradient]
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
@@ -69,6 +72,7 @@ class Region(IntEnum):
     SAVED = 2  # Belongs to a microbatch, and is valid until the weights' gradients are complete.
     VECTOR_GRADIENTS = 3
     SAMPLES = 4  # Exists only during calibration.
+    UNROUNDED = 5  # Belongs to a thread, and holds the inputs of one of `unrounded_products`.
 
 
 class Code(NamedTuple):
@@ -81,6 +85,7 @@ class Code(NamedTuple):
     max_gradient_sizes: npt.NDArray[np.float64]  # By clip index; infinite until calibrated.
     samples_address: npt.NDArray[np.int64]  # One element; 0 skips the SAMPLE instructions.
     scratch_bytes_per_row: int
+    unrounded_bytes_per_row: int  # 0 if no product is unrounded.
     part_weight_count: int  # See `shared_products`.
     head_count: int
     head_size: int
@@ -101,12 +106,13 @@ class Microbatch(NamedTuple):
     vector_gradients: Matrix
     offers: npt.NDArray[np.int64]  # The one row of `shared_products` that this microbatch owns.
     events: int  # The address of the threads' `EventCount`.
+    weights: unrounded_products.UnpackedWeights
 
 
 class _Rows(NamedTuple):
     """The rows of a microbatch on which an instruction works."""
 
-    region_addresses: tuple[int, int, int, int, int]
+    region_addresses: tuple[int, int, int, int, int, int]
     capacity: int
     start: int
     stop: int
@@ -116,7 +122,8 @@ class _Rows(NamedTuple):
 @compile_inline
 def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
     address = rows.region_addresses[operand["region"]] + operand["offset"]
-    if operand["region"] != Region.ABSOLUTE:  # Rotary tables have a row for each position in a note.
+    # Rotary tables have a row for each position in a note, and gathered rows have their own indexes.
+    if operand["region"] not in (Region.ABSOLUTE, Region.UNROUNDED):
         address += operand["offset_per_row"] * rows.capacity + operand["row_stride"] * rows.start
     return Matrix(
         address,
@@ -125,6 +132,31 @@ def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
         operand["width"],
         cast_element_type(operand["element_type"]),
     )
+
+
+@compile_inline
+def _multiply_passes(
+    code: Code,
+    microbatch: Microbatch,
+    addresses: tuple[int, int],
+    passes: tuple[PassOperands, PassOperands],
+    gathered: Matrix,
+    workspace: int,
+) -> None:
+    """addresses has those of the packed weights and of the bias."""
+    (weights, bias), (plus, difference), token_uploads = addresses, passes, microbatch.upload_addresses
+    offers, events, part_weight_count = microbatch.offers, microbatch.events, code.part_weight_count
+    float16_count = unrounded_products.count_rows(token_uploads) if gathered.address else 0
+    if float16_count:
+        if float16_count < len(token_uploads):
+            absent = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
+            shared_products.multiply_passes(weights, bias, plus, absent, offers, events, part_weight_count)
+        unrounded_products.multiply_rows(
+            microbatch.weights, weights, bias, token_uploads, gathered, plus, workspace
+        )
+        _, row_stride, row_count, depth, element_type = plus.inputs
+        plus = PassOperands(Matrix(0, row_stride, row_count, depth, element_type), plus.addend, plus.outputs)
+    shared_products.multiply_passes(weights, bias, plus, difference, offers, events, part_weight_count)
 
 
 @compile_inline
@@ -150,6 +182,8 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
+    elif opcode == Opcode.GATHER:
+        unrounded_products.gather_rows(microbatch.upload_addresses, rows.start, first, second)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
     elif opcode == Opcode.SCALE_ROWS:
@@ -188,15 +222,9 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             _resolve_operand(code.operands[index, 6], rows),
             _resolve_operand(code.operands[index, 7], rows),
         )
-        shared_products.multiply_passes(
-            first.address,
-            second.address,
-            PassOperands(third, fourth, fifth),
-            difference,
-            microbatch.offers,
-            microbatch.events,
-            code.part_weight_count,
-        )
+        passes, gathered = (PassOperands(third, fourth, fifth), difference), code.operands[index, 8]
+        addresses = first.address, second.address
+        _multiply_passes(code, microbatch, addresses, passes, _resolve_operand(gathered, rows), workspace)
     else:
         dispatch.pack_gradient_operand(first, second, opcode == Opcode.PACK_GRADIENTS, third)
 
@@ -231,8 +259,9 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
         microbatch.saved_address,
         microbatch.vector_gradients.address,
         code.samples_address[0],
+        scratch + capacity * code.scratch_bytes_per_row,
     )
-    workspace = scratch + capacity * code.scratch_bytes_per_row
+    workspace = regions[-1] + capacity * code.unrounded_bytes_per_row
     if stage == 0:
         clear_matrix(microbatch.vector_gradients)
     start, stage_stop = code.stage_starts[stage], code.stage_starts[stage + 1]

@@ -39,7 +39,7 @@ from splittune.engine.kernels.products.layouts import (
     get_packed_size,
     get_row_capacity,
 )
-from splittune.engine.kernels.program import shared_products, task_queue
+from splittune.engine.kernels.program import shared_products, task_queue, unrounded_products
 from splittune.engine.kernels.program.interpreter import Code, Microbatch, run_stage
 from splittune.engine.kernels.program.task_queue import Int64Array, TaskQueue
 from splittune.engine.kernels.updates.encodings import encode_rows
@@ -111,10 +111,13 @@ class Progress(NamedTuple):
 def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> int:
     """Return the number of bytes that each thread needs, for microbatches of up to max_token_count tokens."""
     max_row_bytes = int(code.operands["row_stride"].max())
-    buffer_bytes = get_row_capacity(max_token_count) * code.scratch_bytes_per_row
+    buffer_bytes = get_row_capacity(max_token_count) * (
+        code.scratch_bytes_per_row + code.unrounded_bytes_per_row
+    )
     return max(
         ACCUMULATOR_BYTES + get_factors_size(PANEL_WIDTH, DEPTH_BLOCK_SIZE**2 // PANEL_WIDTH),
         REPACKING_SCRATCH_BYTES,
+        buffer_bytes + unrounded_products.get_workspace_size(max_token_count),
         buffer_bytes
         + attention.get_workspace_size(max_note_length, max_row_bytes)
         + dispatch.ROW_WORKSPACE_BYTES,
@@ -122,7 +125,9 @@ def get_scratch_size(code: Code, max_token_count: int, max_note_length: int) -> 
 
 
 @compile_inline
-def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int, events: int) -> Microbatch:
+def _get_microbatch(
+    tokens: Tokens, chunk: Chunk, index: int, events: int, weights: unrounded_products.UnpackedWeights
+) -> Microbatch:
     start, stop, vectors = chunk.token_starts[index], chunk.token_starts[index + 1], chunk.vector_gradients
     notes = slice(chunk.note_starts[index], chunk.note_starts[index + 1])
     return Microbatch(
@@ -136,6 +141,7 @@ def _get_microbatch(tokens: Tokens, chunk: Chunk, index: int, events: int) -> Mi
         slice_rows(vectors, chunk.first_index + index, 1),
         chunk.offers[index : index + 1],
         events,
+        weights,
     )
 
 
@@ -217,12 +223,9 @@ def run_tasks(
                 wait_for_event(queue.events, event_count)
         else:
             if kind == task_queue.STAGES:
-                run_stage(
-                    code,
-                    queue.next_stages[index],
-                    _get_microbatch(tokens, chunk, index, queue.events),
-                    scratch,
-                )
+                weights = unrounded_products.UnpackedWeights(inputs.weights, outputs.pipe)
+                microbatch = _get_microbatch(tokens, chunk, index, queue.events, weights)
+                run_stage(code, queue.next_stages[index], microbatch, scratch)
             elif kind == task_queue.GRADIENTS:
                 kept_operands = operands[: task_queue.get_kept_count(queue)]
                 _compute_gradient(tiles[index], chunk, outputs, scratch, kept_operands)

@@ -145,6 +145,12 @@ def get_backward_count(queue: TaskQueue) -> int:
     return int(queue.state[0]["backward_count"])
 
 
+@compile_inline
+def has_finished_stale_microbatches(queue: TaskQueue) -> bool:
+    is_final = queue.publication[_IS_STALE_COUNT_FINAL]
+    return bool(is_final and queue.state[0]["finished_count"] >= queue.publication[_STALE_COUNT])
+
+
 def get_published_scratch_bytes(queue: TaskQueue) -> int:
     return int(queue.publication[_SCRATCH_BYTES])
 
@@ -248,8 +254,8 @@ def _claim_tile(queue: TaskQueue, row: int, index: int, start: int) -> int:
 
 @compile_inline
 def _claim_repacking(queue: TaskQueue, weights: WeightTiles, version: int) -> int:
-    state, publication = queue.state[0], queue.publication
-    if publication[_IS_STALE_COUNT_FINAL] and state["finished_count"] >= publication[_STALE_COUNT]:
+    state = queue.state[0]
+    if has_finished_stale_microbatches(queue):
         for index in range(state["repacking_start"], len(queue.tile_indexes)):
             if not queue.is_claimed[0, index] and is_tile_available(
                 weights, version, queue.tile_indexes[index]

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splittune.engine.kernels.codegen.elements import has_byte_codes
+from splittune.engine.kernels.codegen.elements import ElementType, has_byte_codes, has_short_codes
 from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
+from splittune.engine.kernels.products.layouts import get_row_stride
 from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
 from splittune.engine.kernels.program import shared_products
 from splittune.engine.kernels.program.instructions import (
@@ -73,7 +74,7 @@ class Trace:
         self.is_clip_propagated: list[bool] = []  # By clip index: whether it scales the gradient at the cut.
         self._weights = weights
         self._stages: list[list[Instruction]] = [[]]
-        self._stage_weight_count = 0
+        self._stage_weight_count = self._unrounded_bytes_per_row = 0
         self._backward_steps: list[Callable[[], None]] = []
         self._reusable_results: dict[tuple[object, ...], Operand] = {}  # See `_emit_once`.
 
@@ -101,6 +102,7 @@ class Trace:
             max_gradient_sizes=np.full(is_clip.sum(), np.inf),
             samples_address=weights.calibration.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
+            unrounded_bytes_per_row=self._unrounded_bytes_per_row,
             part_weight_count=shared_products.PART_WEIGHT_COUNT,
             head_count=self.architecture.head_count,
             head_size=self.architecture.head_size,
@@ -116,11 +118,11 @@ class Trace:
             weights.forward_matrices[weight_name],
         )
         plus, difference = self._emit_forward_rounding(weight_name, inputs)
-        input_norms = self._emit_input_norms(name, inputs.plus)
+        gathered, input_norms = self._emit_gathering(inputs.plus), self._emit_input_norms(name, inputs.plus)
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
         outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
         operands = plus, ABSENT, outputs.plus, difference, outputs.plus, outputs.minus
-        self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands)
+        self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands, gathered)
         outputs.product = self._stages[-1][-1]
         self._stage_weight_count += input_width * output_width
 
@@ -249,6 +251,15 @@ class Trace:
         if not is_product_first:
             self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         return packed
+
+    def _emit_gathering(self, inputs: Operand) -> Operand:
+        """Return the inputs of the next product for `unrounded_products`."""
+        if not has_short_codes(self._weights.types.forward):
+            return ABSENT
+        row_stride = get_row_stride(inputs.width, ElementType.FLOAT32)
+        self._unrounded_bytes_per_row = max(self._unrounded_bytes_per_row, row_stride)
+        gathered = Operand(inputs.width, region=Region.UNROUNDED, row_stride=row_stride)
+        return self._emit_instruction(Opcode.GATHER, inputs, gathered)
 
     def _emit_input_norms(self, name: str, inputs: Operand) -> Operand:
         """Return the row weights for `_emit_weight_clipping`."""

@@ -9,6 +9,7 @@ from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_entry_point, compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     clear_matrix,
     copy_matrix,
@@ -16,6 +17,7 @@ from splittune.engine.kernels.codegen.matrices import (
     load_converted,
     load_vector,
     read_matrix,
+    round_up,
     store_vector,
 )
 from splittune.engine.kernels.codegen.synchronization import (
@@ -35,7 +37,9 @@ Int64Array = npt.NDArray[np.int64]
 
 NO_VERSION = -1
 MUTEX_DTYPE = np.dtype([("bytes", np.uint8, MUTEX_BYTES)])
-REPACKING_SCRATCH_BYTES = DEPTH_BLOCK_SIZE**2 * FLOAT32_BYTES + PACKING_WORKSPACE_BYTES
+# An extra cache line keeps a column's values in different cache sets.
+TILE_BYTES = DEPTH_BLOCK_SIZE * (DEPTH_BLOCK_SIZE + 2 * LANE_COUNT) * FLOAT32_BYTES
+REPACKING_SCRATCH_BYTES = TILE_BYTES + PACKING_WORKSPACE_BYTES
 
 # The offsets of five matrices within a row of `WeightTiles.locations`. A `BlockLocation` follows them.
 _WEIGHTS, _AVERAGE, _BASE, _HASHES, _AVERAGE_HASHES, *_BLOCK_LOCATION = (
@@ -130,19 +134,20 @@ def _apply_update(weights: Matrix, base_weights: Matrix, update: Matrix, decay_f
 
 
 @compile_kernel
-def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> bool:
-    """Make the packed copies hold an available version. Return False if a later one is already committed."""
-    if tiles.packed_versions[index] == version:
-        return True
+def find_tile(tiles: WeightTiles, packed_address: int) -> int:
+    """Return the index of the first tile of the matrix whose transposed copy is at packed_address."""
+    index = 0
+    while tiles.locations[index, _TRANSPOSED_COPY] != packed_address:
+        index += 1
+    return index
+
+
+@compile_kernel
+def load_tile(tiles: WeightTiles, version: int, index: int, address: int) -> Matrix:
+    """Return an available version in TILE_BYTES at address, or ABSENT_MATRIX if a later one is stored."""
     weights, mutex = read_matrix(tiles.locations, index, _WEIGHTS), get_element_address(tiles.mutexes, index)
-    row_count, column_count = weights.row_count, weights.column_count
-    staged = Matrix(
-        scratch + PACKING_WORKSPACE_BYTES,
-        column_count * FLOAT32_BYTES,
-        row_count,
-        column_count,
-        ElementType.FLOAT32,
-    )
+    row_stride = (round_up(weights.column_count, LANE_COUNT) + LANE_COUNT) * FLOAT32_BYTES
+    staged = Matrix(address, row_stride, weights.row_count, weights.column_count, ElementType.FLOAT32)
     lock_mutex(mutex)
     committed_version = tiles.committed_versions[index]
     copy_matrix(weights, staged)
@@ -151,7 +156,16 @@ def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> b
         update, decay_fraction = read_matrix(tiles.staged_updates, row, 0), tiles.staged_decay_fractions[row]
         _apply_update(staged, read_matrix(tiles.locations, index, _BASE), update, decay_fraction)
     unlock_mutex(mutex)
-    if committed_version > version:
+    return ABSENT_MATRIX if committed_version > version else staged
+
+
+@compile_kernel
+def repack_tile(tiles: WeightTiles, version: int, index: int, scratch: int) -> bool:
+    """Make the packed copies hold an available version. Return False if a later one is already committed."""
+    if tiles.packed_versions[index] == version:
+        return True
+    staged = load_tile(tiles, version, index, scratch + PACKING_WORKSPACE_BYTES)
+    if not staged.address:
         return False
     pack_copies(
         staged,
