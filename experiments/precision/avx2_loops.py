@@ -2,10 +2,10 @@
 
     python experiments/precision/avx2_loops.py THREAD_COUNT [SHAPE...]
 
-A shape is ROWSxREGISTERS:HELD:WORDS. The first HELD registers of columns are loaded once for all rows, and the
-others are memory operands. With HELD=W, two words form a pair by Winograd's identity. An iteration has WORDS
-words. A call multiplies 180 rows by 512 x 384 weights. Prints percentiles of a thread's TOP/s, and the median
-ratio to the first shape.
+A shape is ROWSxREGISTERS:HELD:WORDS. The first HELD registers of columns are loaded once for all rows, and
+the others are memory operands. With HELD=W, two words form a pair by Winograd's identity. An iteration has
+WORDS words. A call multiplies 180 rows by 512 x 384 weights. Prints percentiles of a thread's TOP/s, and the
+median ratio to the first shape.
 """
 
 import ctypes
@@ -18,7 +18,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SHAPES = """6x2:2:16 6x2:2:4 6x2:2:2 6x2:1:4 4x3:2:4 4x3:1:4 3x4:2:4 3x4:1:4 3x4:0:4 2x6:2:4 4x2:W:4 5x2:W:4"""
+SHAPES = (
+    """6x2:2:16 6x2:2:4 6x2:2:2 6x2:1:4 4x3:2:4 4x3:1:4 3x4:2:4 3x4:1:4 3x4:0:4 2x6:2:4 4x2:W:4 5x2:W:4"""
+)
 ROW_COUNT, ROW_STRIDE, WORD_COUNT, REGISTER_COUNT = 180, 1088, 256, 48
 TRIAL_COUNT = 150
 

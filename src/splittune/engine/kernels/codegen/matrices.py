@@ -173,6 +173,7 @@ def copy_matrix(source: Matrix, target: Matrix) -> None:
     """Copy float32 values, rounding them to the type of target."""
     for row in range(source.row_count):
         for column in range(0, source.column_count, WIDE_LANE_COUNT):
+            prefetch_wide(source, row + 2, column)
             store_converted(target, row, column, load_wide(source, row, column))
 
 

@@ -27,7 +27,7 @@ from splittune.engine.kernels.codegen.matrices import (
     slice_rows,
 )
 from splittune.engine.kernels.codegen.memory import reserve_stack_bytes
-from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
     BYTE_SPAN_LENGTH,
     HAS_INT16_SUMS,
@@ -59,14 +59,16 @@ from splittune.engine.kernels.products.layouts import (
 )
 from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 
-# The blocks of products with weights. Except on Zen 5, an iteration reads one cache line of each left row.
-# A CPU with separate adders has INT7 operands instead of INT8.
+# The blocks of products with weights. An iteration reads one cache line of each left row, or less on the CPUs
+# where a shorter loop is faster (journal/1881). A CPU with separate adders has INT7 operands instead of INT8.
 if HAS_SEPARATE_ADDERS:
     _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (1 if HAS_WIDE_MULTIPLIERS else 4))
     _INT16_SHAPE = BlockShape(True, 11, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
     _GRADIENT_RUN_LENGTHS: tuple[int, ...] = (2, 1, 1)
 elif HAS_AVX2:
-    _BYTE_SHAPE = BlockShape(False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * LANE_COUNT)
+    _BYTE_SHAPE = BlockShape(
+        False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * (16 if HAS_AVX512 else 8)
+    )
     _INT16_SHAPE, _GRADIENT_RUN_LENGTHS = _BYTE_SHAPE._replace(is_int16=True), (1,) * RUN_LENGTH
 else:  # The engine then multiplies in float32, and unrolled loops would take minutes to compile.
     _BYTE_SHAPE = BlockShape(False, 6, WEIGHT_PANEL_WIDTH, (1,))

@@ -27,15 +27,17 @@ from splittune.engine.kernels.codegen.vectors import (
     multiply_add,
     reduce_sum,
 )
-from splittune.engine.kernels.products.microkernel import build_microkernel
+from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH, build_microkernel
 from splittune.engine.kernels.updates.newton_schulz import compute_inverse_norm, scale_matrix
 
 RANK = LANE_COUNT
 
 _MAX_SECOND_SCALE = 1000.0
 _BLOCK_HEIGHT = 8 if HAS_AVX512 else 4
+_WIDE_BLOCK_HEIGHT = 4
 
 _multiply_block = build_microkernel(_BLOCK_HEIGHT, LANE_COUNT)
+_multiply_wide_block = build_microkernel(_WIDE_BLOCK_HEIGHT, BLOCK_WIDTH)
 
 
 class Factors(NamedTuple):
@@ -67,10 +69,11 @@ def view_factors(matrix: Matrix, address: int) -> Factors:
 @compile_kernel
 def _multiply_matrices(left: tuple[int, int, int], right: Matrix, output: Matrix, is_added: bool) -> None:
     """Set or add left @ right. left is (address, stride between rows, stride between columns)."""
-    for row in range(0, output.row_count, _BLOCK_HEIGHT):
-        for column in range(0, output.column_count, LANE_COUNT):
+    is_wide = output.column_count % BLOCK_WIDTH == 0  # A wide block needs half as many loads.
+    for row in range(0, output.row_count, _WIDE_BLOCK_HEIGHT if is_wide else _BLOCK_HEIGHT):
+        for column in range(0, output.column_count, BLOCK_WIDTH if is_wide else LANE_COUNT):
             address = get_address(output, row, column)
-            _multiply_block(
+            arguments = (
                 False,
                 right.row_count,
                 (left[0] + row * left[1], left[1], left[2]),
@@ -80,6 +83,10 @@ def _multiply_matrices(left: tuple[int, int, int], right: Matrix, output: Matrix
                 (address, output.row_stride),
                 (address, 0),
             )
+            if is_wide:
+                _multiply_wide_block(*arguments)
+            else:
+                _multiply_block(*arguments)
 
 
 @compile_kernel
