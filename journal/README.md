@@ -138,6 +138,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1620 Int16 sums of byte products, without VNNI](1620-int16-sums-of-byte-products.md)
 - [1621 Shorter sums in the plus pass](1621-shorter-sums-in-the-plus-pass.md)
 - [1622 Prefetches without bursts](1622-prefetches-without-bursts.md)
+- [1880 A float32 plus pass for float16 uploads](1880-float32-for-float16-uploads.md)
+- [1881 Shorter innermost loops, and where a step's time remains](1881-shorter-loops.md)
 
 ## The optimizer and its encodings
 
