@@ -25,16 +25,17 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add_load_arguments(parser)
-    parser.add_argument("--repeats", type=int, default=5)
-    parser.add_argument("--interval-seconds", type=float, default=8.0, help="between two commands")
+    parser.add_argument("--duration-seconds", type=float, default=150.0)
+    parser.add_argument("--interval-seconds", type=float, default=6.0, help="between two commands")
     arguments, rows = parser.parse_args(), []
-    with start_loaded_pool(arguments, (2 * arguments.repeats + 3) * (arguments.interval_seconds + 2)) as run:
-        client = run.client
+    with start_loaded_pool(arguments, arguments.duration_seconds) as run:
+        client, end_time = run.client, time.time() + arguments.duration_seconds
         time.sleep(arguments.interval_seconds)
         checkpoint, epoch = client.pin_checkpoint(), client.get_status().epoch
         time.sleep(arguments.interval_seconds)
         first_time = time.time()
-        for index in range(2 * arguments.repeats):
+        while time.time() + 4 * arguments.interval_seconds < end_time:
+            index = len(rows)
             time.sleep(arguments.interval_seconds)
             row = {"command": "revert" if index % 2 else "set", "start_time": time.time()}
             if index % 2:

@@ -3,6 +3,7 @@
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
@@ -10,10 +11,8 @@ from splittune.operations.verification.pool_evidence import load_pool_evidence, 
 from splittune.operations.verification.verifier import verify_run
 from splittune.protocol.control import (
     DeleteCheckpoint,
-    NameCheckpoint,
     SetAccessConfirmed,
     SetPaused,
-    SetPinnedCheckpoint,
 )
 from tests.operations.recovery.test_backup import destroy_pool, run_backup, run_restore
 from tests.operations.recovery.test_recover_metadata import erase_etcd, recover_metadata
@@ -91,13 +90,16 @@ def test_revert_outlasts_its_checkpoint_and_survives_the_loss_of_etcd_and_a_rest
         device.start_process()
     deployment.wait_for_progress()
     with deployment.create_client() as client:
-        client.execute_command(NameCheckpoint(version := client.pin_checkpoint().version, "good"))
-        client.execute_command(SetPinnedCheckpoint(None))
+        version = client.save_checkpoint("good").version
         deployment.wait_for_progress()
         revert = run_json_command("revert", "--checkpoint=good", *build_pool_arguments(deployment))
         client.execute_command(DeleteCheckpoint(version))
     deployment.wait_until(
         lambda: len(list(deployment.directory.glob("pool/*/checkpoints/*.safetensors"))) == 3, "the deletion"
+    )
+    maps = [Path(f"/proc/{server.process.pid}/maps") for server in deployment.pool.servers]
+    deployment.wait_until(
+        lambda: all("/checkpoints/" not in path.read_text() for path in maps), "the unmapping"
     )
     assert deployment.read_record().snapshot_version < version  # Only the log has the restored weights.
 

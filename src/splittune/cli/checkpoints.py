@@ -1,4 +1,4 @@
-"""List the checkpoints that the pool keeps, or name or delete one."""
+"""List the checkpoints that the pool keeps, or save, name or delete one."""
 
 import argparse
 from datetime import UTC, datetime
@@ -14,6 +14,7 @@ _COLUMNS = ("VERSION", "STEPS", "SAVED (UTC)", "COPIES", "KEPT AS", "NAME")
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_mutually_exclusive_group()
+    actions.add_argument("--save", metavar="NAME", help="keep the latest version until it is deleted")
     actions.add_argument(
         "--name",
         nargs=2,
@@ -28,7 +29,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.protocol.control import DeleteCheckpoint, NameCheckpoint
 
     with open_client(arguments) as client:
-        if arguments.name is not None:
+        if arguments.save is not None:
+            client.save_checkpoint(arguments.save)
+        elif arguments.name is not None:
             reference, name = arguments.name
             client.execute_command(NameCheckpoint(client.find_checkpoint(reference).version, name))
         elif arguments.delete is not None:

@@ -18,7 +18,7 @@ from splittune.model.checkpoint_files import decode_pool_version
 from splittune.model.tensor_files import decode_header
 from splittune.operations.seen_positions import SeenPositions
 from splittune.protocol.access import AccessRules
-from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
+from splittune.protocol.checkpoint_catalog import PinnedCheckpoint, SavedCheckpoint
 from splittune.protocol.connection import (
     PROGRESS_HEADERS,
     ConnectionFailedError,
@@ -222,6 +222,11 @@ class OperatorClient:
         selection = {} if version is None else {"version": version}
         query = urlencode({"after_version": self.get_version().version, "weights": weights, **selection})
         return self._request_json("POST", f"/checkpoint/pinned?{query}", PinnedCheckpoint, b"")
+
+    def save_checkpoint(self, name: str) -> SavedCheckpoint:
+        """Keep the current version under name."""
+        query = urlencode({"name": name, "after_version": self.get_version().version})
+        return self._request_json("POST", f"/checkpoint?{query}", SavedCheckpoint, b"")
 
     def revert_weights(self, checkpoint_version: int) -> Revert:
         """Save the current weights, and make those of a kept checkpoint a new version, exactly once."""

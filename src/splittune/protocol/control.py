@@ -94,6 +94,10 @@ class NameCheckpoint(_Command, frozen=True, tag="name_checkpoint"):
     name: str
 
 
+class AddNamedCheckpoint(_Command, frozen=True, tag="add_named_checkpoint"):
+    checkpoint: SavedCheckpoint
+
+
 class DeleteCheckpoint(_Command, frozen=True, tag="delete_checkpoint"):
     version: int
 
@@ -133,6 +137,7 @@ class RevertWeights(_Command, frozen=True, tag="revert_weights"):
 CatalogCommand = (
     PinCheckpoint
     | NameCheckpoint
+    | AddNamedCheckpoint
     | DeleteCheckpoint
     | AdvanceGenerationTimer
     | AddGeneration
@@ -242,9 +247,9 @@ def describe_conflict(control: JobControl, command: ControlCommand) -> str:
     """Return why the catalog refuses command, or an empty string."""
     catalog, pinned = get_catalog(control), control.pinned_checkpoint
     match command:
-        case AddGeneration() | DropGeneration() | DeleteCheckpoint() | RevertWeights() if (
-            control.rollback_evidence
-        ):
+        case (
+            AddGeneration() | AddNamedCheckpoint() | DropGeneration() | DeleteCheckpoint() | RevertWeights()
+        ) if control.rollback_evidence:
             return "the pool saves and deletes no checkpoint while it is stopped by a rollback"
         case DeleteCheckpoint(version) if pinned and not pinned.is_automatic and pinned.version == version:
             return f"{version=} is pinned; pin another checkpoint, or run `splittune pin --clear`"
@@ -255,7 +260,11 @@ def describe_conflict(control: JobControl, command: ControlCommand) -> str:
             | RevertWeights(SavedCheckpoint(version=version))
         ) if not catalog.get_checkpoint(version):
             return f"the pool keeps no checkpoint of {version=}"
-        case NameCheckpoint(version, name) | RevertWeights(_, SavedCheckpoint(version=version, name=name)):
+        case (
+            NameCheckpoint(version, name)
+            | AddNamedCheckpoint(SavedCheckpoint(version=version, name=name))
+            | RevertWeights(_, SavedCheckpoint(version=version, name=name))
+        ):
             others = {e.name: e.version for e in catalog.checkpoints if e.name and e.version != version}
             if name in others:
                 return f"{name=} belongs to the checkpoint of version={others[name]}"
@@ -296,6 +305,8 @@ def get_value_keys(command: ControlCommand) -> list[str]:
             return get_value_keys(SetPinnedCheckpoint(None))
         case NameCheckpoint(version) | DeleteCheckpoint(version):
             return [f"checkpoint:{version}"]
+        case AddNamedCheckpoint(checkpoint):  # Each attempt saves another version.
+            return [f"checkpoint_name:{checkpoint.name}"]
         case AdvanceGenerationTimer() | AddGeneration():
             return ["generation_timer"]
         case _:
@@ -345,7 +356,7 @@ def _update_catalog(control: JobControl, command: CatalogCommand) -> JobControl:
             pinned = PinnedCheckpoint(entry.version, entry.sha256, weights)
         case NameCheckpoint(version, name):
             entries[version] = replace(entries[version], name=name)
-        case RevertWeights(undo_checkpoint=checkpoint):
+        case AddNamedCheckpoint(checkpoint) | RevertWeights(undo_checkpoint=checkpoint):
             entry = entries.get(checkpoint.version, checkpoint)
             entries[entry.version] = replace(entry, name=entry.name or checkpoint.name)
         case DeleteCheckpoint(version):

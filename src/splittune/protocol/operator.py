@@ -5,6 +5,7 @@
 | `GET /status`                               | `PoolStatus`                                         |
 | `GET /version`                              | `PoolVersion`, linearizable                          |
 | `GET /checkpoint[?weights=KIND]`            | see `model.checkpoint_files`; linearizable           |
+| `POST /checkpoint?name=S&after_version=N`   | `SavedCheckpoint`; keeps the current version         |
 | `GET /checkpoint/pinned`                    | the pinned checkpoint, likewise                      |
 | `GET /checkpoint/VERSION`                   | one of `PoolStatus.checkpoints`, likewise            |
 | `POST /checkpoint/pinned?after_version=N`   | `PinnedCheckpoint`; pins the current version         |
@@ -23,7 +24,7 @@
 | `POST /shrink` with a `ShrinkRequest`       | `PoolSize`; works while the pool refuses steps       |
 | `POST /durability` with a `PolicyRequest`   | Likewise                                             |
 
-A command, a pin and a revert carry after_version, read from `GET /version` before the first attempt.
+Requests that commit carry after_version, which the client reads from `GET /version` before its first attempt.
 They get the rejection `conflict` if another command has since set the same value differently.
 
 A checkpoint has both kinds of weights, unless `weights` selects one. A pin always has both, and

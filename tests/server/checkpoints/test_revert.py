@@ -1,4 +1,4 @@
-"""`splittune revert` and its request, on real servers."""
+"""`splittune revert`, `checkpoints --save` and their requests, on real servers."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +8,12 @@ import safetensors.numpy
 from splittune.cli.main import main
 from splittune.operations.client import OperatorClient, OperatorRejectedError, OperatorUnavailableError
 from splittune.protocol.checkpoint_catalog import MAX_NAMED_COUNT, SavedCheckpoint
-from splittune.protocol.control import DeleteCheckpoint, NameCheckpoint, RevertWeights, SetPinnedCheckpoint
+from splittune.protocol.control import (
+    AddNamedCheckpoint,
+    DeleteCheckpoint,
+    RevertWeights,
+    SetPinnedCheckpoint,
+)
 from splittune.protocol.messages import Ack
 from splittune.protocol.steering import Revert
 from tests.support.raw_devices import TIMEOUT_SECONDS
@@ -38,8 +43,9 @@ def test_revert_restores_both_kinds_of_weights_and_can_be_undone(pool, operator,
 
     for _ in range(3):
         device.take_step()
-    good_weights, good_version = read_weights(operator), operator.pin_checkpoint().version
-    operator.execute_command(NameCheckpoint(good_version, "good"))
+    assert "good" in run_command("checkpoints", "--save=good")
+    good_weights, good_version = read_weights(operator), operator.find_checkpoint("good").version
+    operator.pin_checkpoint(version=good_version)
     device.take_step()
     bad_weights, before, grant = read_weights(operator), operator.get_version(), device.obtain_grant()
 
@@ -80,11 +86,22 @@ def test_repeated_and_concurrent_requests_revert_once(pool, operator, device):
         request_revert(operator, revert.undo_version, before.version)
 
 
+def test_repeated_save_keeps_one_checkpoint_and_does_not_undo_a_deletion(operator, device):
+    path = f"/checkpoint?name=a%26b&after_version={operator.get_version().version}"
+    saved = operator._request_json("POST", path, SavedCheckpoint, b"")
+    device.take_step()
+
+    assert operator._request_json("POST", path, SavedCheckpoint, b"") == saved
+    assert [(entry.name, entry.is_pinned) for entry in operator.list_checkpoints()] == [("a&b", False)]
+    operator.execute_command(DeleteCheckpoint(saved.version))
+    with pytest.raises(OperatorRejectedError, match="another command has set"):
+        operator._request_json("POST", path, SavedCheckpoint, b"")
+    assert operator.list_checkpoints() == []
+
+
 def test_invalid_requests_change_nothing(operator, device):
     for index in range(MAX_NAMED_COUNT):
-        operator.execute_command(
-            NameCheckpoint(version := operator.pin_checkpoint().version, f"name-{index}")
-        )
+        version = operator.save_checkpoint(f"name-{index}").version
     before, checkpoint = operator.get_version(), SavedCheckpoint(version=version, sha256="0" * 64)
 
     for arguments, message in [
@@ -96,8 +113,15 @@ def test_invalid_requests_change_nothing(operator, device):
     ]:
         with pytest.raises(OperatorRejectedError, match=message):
             request_revert(operator, *arguments)
-    with pytest.raises(OperatorRejectedError, match="only a server can issue"):
-        operator.execute_command(RevertWeights(checkpoint, checkpoint, operator.get_status().epoch))
+    for command in (
+        RevertWeights(checkpoint, checkpoint, operator.get_status().epoch),
+        AddNamedCheckpoint(checkpoint),
+    ):
+        with pytest.raises(OperatorRejectedError, match="only a server can issue"):
+            operator.execute_command(command)
+    for name, message in [("name-0", "belongs to"), ("other", "at most 8"), ("12", "a number"), ("", "name")]:
+        with pytest.raises(OperatorRejectedError, match=message):
+            operator.save_checkpoint(name)
 
     assert operator.get_version() == before
 

@@ -18,6 +18,7 @@ from splittune.job.live_settings import validate_live_values
 from splittune.protocol.control import (
     REVOCATION_BATCH_SIZE,
     AddGeneration,
+    AddNamedCheckpoint,
     AdvanceGenerationTimer,
     Command,
     ControlCommand,
@@ -119,6 +120,11 @@ class _PinQuery(msgspec.Struct):
     version: int | None = None
 
 
+class _SaveQuery(msgspec.Struct):
+    name: str
+    after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
+
+
 class _RevertQuery(msgspec.Struct):
     version: int
     after_version: Annotated[int, msgspec.Meta(ge=0, le=_MAX_INTEGER)]
@@ -201,16 +207,25 @@ def decode_command(body: bytes) -> Command:
         case SetPinnedCheckpoint():
             return PinCheckpoint(None, after_version=command.after_version)
         case (
-            PinCheckpoint() | AdvanceGenerationTimer() | AddGeneration() | DropGeneration() | RevertWeights()
+            PinCheckpoint()
+            | AdvanceGenerationTimer()
+            | AddGeneration()
+            | DropGeneration()
+            | AddNamedCheckpoint()
+            | RevertWeights()
         ):
             raise InvalidInputError(f"only a server can issue type={command.__struct_config__.tag}")
         case NameCheckpoint(version) | DeleteCheckpoint(version) if not 0 <= version <= _MAX_INTEGER:
             raise InvalidInputError(f"{version=} must be between 0 and {_MAX_INTEGER}")
         case NameCheckpoint(name=name):
-            if (name := parse_name("name", name)).replace(",", "").isdecimal():
-                raise InvalidInputError(f"{name=} must not be a number, which would select a version")
-            return msgspec.structs.replace(command, name=name)
+            return msgspec.structs.replace(command, name=_parse_checkpoint_name(name))
     return command
+
+
+def _parse_checkpoint_name(name: str) -> str:
+    if (name := parse_name("name", name)).replace(",", "").isdecimal():
+        raise InvalidInputError(f"{name=} must not be a number, which would select a version")
+    return name
 
 
 class OperatorApi:
@@ -226,6 +241,7 @@ class OperatorApi:
             ("GET", "/status", self._get_status),
             ("GET", "/version", self._get_version),
             ("GET", "/checkpoint", self._get_latest_checkpoint),
+            ("POST", "/checkpoint", self._save_checkpoint),
             ("GET", "/checkpoint/pinned", self._get_pinned_checkpoint),
             ("POST", "/checkpoint/pinned", self._pin_checkpoint),
             ("GET", "/checkpoint/{version:[0-9]{1,16}}", self._get_saved_checkpoint),
@@ -348,6 +364,14 @@ class OperatorApi:
         ):
             raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
         return encode_response(pinned, is_json=True)
+
+    async def _save_checkpoint(self, request: web.Request) -> web.Response:
+        name, after_version = msgspec.structs.astuple(_parse_query(request, _SaveQuery))
+        await self._check_no_rollback()
+        saved = await self._services.replicator.save_named(_parse_checkpoint_name(name), after_version)
+        if saved is None:
+            raise build_rejection(RejectionCause.CONFLICT, _CONFLICT_MESSAGE.format(after_version))
+        return encode_response(saved, is_json=True)
 
     async def _revert_weights(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _RevertQuery)

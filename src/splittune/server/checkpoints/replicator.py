@@ -14,18 +14,21 @@ import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
+from msgspec.structs import replace
+
 from splittune.common.concurrency import get_time
 from splittune.common.durability import hash_file
 from splittune.common.errors import InvalidInputError
 from splittune.model.checkpoint_files import open_checkpoint
 from splittune.protocol.checkpoint_catalog import SavedCheckpoint
-from splittune.protocol.control import PinCheckpoint, get_catalog
+from splittune.protocol.control import AddNamedCheckpoint, PinCheckpoint, describe_conflict, get_catalog
 from splittune.protocol.durability import is_durable
-from splittune.protocol.messages import WeightKind
+from splittune.protocol.messages import RejectionCause, WeightKind
 from splittune.replication.interface import MemberInfo, MemberState, PoolUnavailableError
 from splittune.replication.member import Member
 from splittune.server.checkpoints.store import CheckpointStore, DiskSpaceError
 from splittune.server.disk_calls import run_disk_call
+from splittune.server.interface import build_rejection
 from splittune.server.peers import PEER_ERRORS
 
 _logger = logging.getLogger(__name__)
@@ -86,6 +89,29 @@ class CheckpointReplicator:
         pinned = self._member.ledger.control.pinned_checkpoint
         if pinned and (version is not None or pinned.sha256 != checkpoint.sha256):
             await self.confirm_copies(self.get_checkpoint(pinned.version))
+
+    async def save_named(self, name: str, after_version: int) -> SavedCheckpoint | None:
+        """Return the checkpoint with name that is of after_version or later, and save one if there is none.
+
+        Returns None if another command has taken name since after_version. Raises RequestError if the catalog
+        refuses name.
+        """
+
+        def find_saved() -> SavedCheckpoint | None:
+            entries = get_catalog(ledger.control).checkpoints
+            return next((e for e in entries if e.name == name and e.version >= after_version), None)
+
+        ledger = self._member.ledger
+        draft = AddNamedCheckpoint(SavedCheckpoint(version=ledger.version, sha256="", name=name))
+        if saved := find_saved():  # An earlier attempt may have ended before its last check.
+            await self.confirm_copies(saved)
+        elif conflict := describe_conflict(ledger.control, draft):
+            raise build_rejection(RejectionCause.CONFLICT, conflict)
+        else:
+            async with self.save_latest() as checkpoint:
+                command = AddNamedCheckpoint(replace(checkpoint, name=name), after_version=after_version)
+                await self._member.execute_command(command)
+        return find_saved()
 
     def get_checkpoint(self, version: int) -> SavedCheckpoint:
         """Raises InvalidInputError if the catalog has no such checkpoint."""

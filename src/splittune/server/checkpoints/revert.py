@@ -78,8 +78,8 @@ class Reverter:
         store, replacements = self._store, self._member.replacements
         async with self._preparation_lock:
             if sha256 not in replacements:
-                # The updates' file exists first beside a downloaded copy, and then beside the log entry.
-                await store.check_log_space(2 * store.checkpoint_bytes)
+                # For the updates' file, the log entry, and a copy of the checkpoint that the revert saves.
+                await store.check_log_space(3 * store.checkpoint_bytes)
                 async with store.export_saved(sha256) as source_path, store.create_temporary_path() as path:
                     try:
                         updates = await run_disk_call(
@@ -128,6 +128,8 @@ class Reverter:
         draft = build_command(SavedCheckpoint(version=ledger.version, sha256=""), epoch=0)
         if conflict := describe_conflict(ledger.control, draft):
             raise build_rejection(RejectionCause.CONFLICT, conflict)
+        if not self._member.is_serving:
+            raise PoolUnavailableError(self._member.get_status().detail)
         # The save is last, because it lacks the steps that are acked between it and the revert.
         await self._prepare_members(checkpoint)
         async with self._replicator.save_latest() as undo_checkpoint:
