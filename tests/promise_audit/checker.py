@@ -209,6 +209,10 @@ class RecordChecker:
             for kind, digest in item.response.get("digests", {}).items():
                 is_equal = digests.setdefault((item.response["version"], kind), digest) == digest
                 self._add_result("P4 checkpoints of one version are identical", is_equal, item)
+            if item.response.get("type") == "candidates" and not item.response["is_pinned"]:
+                min_version = item.request.get("previous_version", get_min_version(item.sent_time))
+                is_current = item.response["version"] >= min_version
+                self._add_result("P4 completion has every step acked before its search", is_current, item)
             if item.response.get("type") == "history" and item.request["cursor"] is None:
                 first = item.request["after_sequence"] + 1
                 sequences = [ack["sequence"] for ack in item.response["acks"]]

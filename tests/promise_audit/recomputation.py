@@ -27,6 +27,7 @@ from splittune.engine.tiles import VECTORS_NAME, TiledTensors, build_tiles
 from splittune.engine.trainer import load_engine
 from splittune.job.settings import JobDirectory
 from splittune.protocol.messages import StepPayload
+from tests.promise_audit.completions import check_completion
 from tests.promise_audit.encodings import (
     decode_matrices,
     is_compressed,
@@ -121,6 +122,10 @@ class RoundChecker:
         reads = [item for item in self._record.exchanges if "digests" in item.response][
             shard_index::shard_count
         ]
+        completions = defaultdict(list)  # By version.
+        for item in self._record.exchanges[shard_index::shard_count]:
+            if item.response.get("type") == "candidates":
+                completions[item.response["version"]].append(item)
         generated = steps[is_generated(steps)]
         teacher_versions = {int.from_bytes(key[:4], "little") for key in generated["payload_hash"].tolist()}
         parent_versions = steps["scored_version"] + steps["version_lag"]
@@ -137,6 +142,9 @@ class RoundChecker:
                     name, value = change["name"], change["value"]
                     self._setting_values[name] = self._settings[name.removeprefix("training.")] = value
             self._check_reads([item for item in reads if item.response["version"] == version])
+            for item in completions[version]:
+                tensors = self._live if item.request["weights"] == "live" else self._average
+                check_completion(self._back, tensors.by_name, item, self._findings)
             if version in teacher_versions:
                 self._teachers[version] = {
                     name: value.copy() for name, value in self._average.by_name.items()

@@ -43,6 +43,7 @@ class Record:
         default_factory=lambda: [
             "recomputed rounds that overlapped their parent",
             "recomputed rehearsal steps",
+            "completions from a cached prompt",
         ]
     )
 

@@ -7,6 +7,7 @@ import shutil
 import signal
 
 from tests.promise_audit.client import AuditDevice
+from tests.promise_audit.completions import search_tokens
 from tests.promise_audit.deployment import SPLITTUNE, Deployment
 from tests.promise_audit.front import Bundle, generate_note
 from tests.promise_audit.recorder import Exchange, Recorder
@@ -51,6 +52,8 @@ class Workload:
         for url in self.deployment.urls:
             coroutines.append(self._read_repeatedly(url, "version", 0.1 * factor))
             coroutines.append(self._read_repeatedly(url, "checkpoint", checkpoint_seconds * factor))
+        for index, url in enumerate(self.deployment.urls):
+            coroutines.append(self._complete_repeatedly(url, index, checkpoint_seconds * factor))
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
 
     def start_device(self, credential: dict) -> None:
@@ -124,6 +127,11 @@ class Workload:
     async def _read_repeatedly(self, url: str, path: str, interval_seconds: float) -> None:
         while not await self._wait_for_stop(self.rng.uniform(0, 2 * interval_seconds)):
             await self._send_request(url, path)
+
+    async def _complete_repeatedly(self, url: str, index: int, interval_seconds: float) -> None:
+        credential = self.build_device(_ABSENT_DEVICE_INDEXES[index]).credential
+        while not await self._wait_for_stop(self.rng.uniform(0, 2 * interval_seconds)):
+            await search_tokens(self.recorder, self.bundle, credential, url, self.rng.random())
 
     async def _run_device_process(self, device_id: str) -> None:
         """Run `splittune device`, kill it repeatedly, and sometimes delete its state."""
