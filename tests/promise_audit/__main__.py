@@ -163,11 +163,15 @@ _ADDITIONAL_COVERAGE = {
 }
 
 
-async def record_scenario(record: Record, name: str, scenario: Awaitable[None]) -> bool:
+async def record_scenario(
+    record: Record, name: str, scenario: Awaitable[None], timeout_factor: int = 1
+) -> bool:
     """Return whether the scenario succeeded."""
     result = {"name": name, "start_time": time.monotonic(), "error": None}
     try:
-        await asyncio.wait_for(scenario, _SCENARIO_TIMEOUT_SECONDS * _TIMEOUT_FACTORS.get(name, 1))
+        await asyncio.wait_for(
+            scenario, _SCENARIO_TIMEOUT_SECONDS * _TIMEOUT_FACTORS.get(name, timeout_factor)
+        )
     except Exception:
         result["error"] = traceback.format_exc()
     result["end_time"] = time.monotonic()
@@ -211,8 +215,9 @@ async def record_suite(suite: str, directory: Path, seed: int) -> None:
         await operations.wait_for_three_history_copies(workload)
         print(await deployment.run_command("verify", str(directory), *deployment.url_options), flush=True)
 
+    timeout_factor = 3 if suite == "24-servers" else 1  # Their starts share a few cores.
     for scenario in (start_pool, operations.wait_for_rehearsal, *_SUITES[suite]):
-        if not await record_scenario(record, scenario.__name__, run_and_recover(scenario)):
+        if not await record_scenario(record, scenario.__name__, run_and_recover(scenario), timeout_factor):
             break
     await record_scenario(record, "verify_history", verify_history())
     if suite == "large-rounds":
