@@ -10,6 +10,7 @@ from numba.core.typing.templates import AbstractTemplate, infer_global
 from numba.extending import lower_builtin, register_jitable
 
 from splittune.engine.kernels.codegen.code_cache import attach_code_cache
+from splittune.engine.kernels.codegen.linking import LinkOnlyCompiler
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Intrinsic = Callable[..., Any]
@@ -30,6 +31,7 @@ HAS_NATIVE_BFLOAT16 = "+avx512bf16" in TARGET_FEATURES
 
 # Without Numba's runtime, kernels cannot allocate, and threads do not contend for arrays' reference counts.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+_KERNEL_OPTIONS = _OPTIONS | {"pipeline_class": LinkOnlyCompiler}
 
 
 def compile_entry_point(function: Function, *, releases_gil: bool = True) -> Function:
@@ -49,12 +51,12 @@ def compile_short_entry_point(function: Function) -> Function:
 
 def compile_kernel(function: Function) -> Function:
     """Make function callable from compiled code."""
-    return register_jitable(forceinline=False, **_OPTIONS)(function)  # Otherwise it inherits the option.
+    return register_jitable(forceinline=False, **_KERNEL_OPTIONS)(function)  # Callees inherit the option.
 
 
 def compile_inline(function: Function) -> Function:
     """Make function callable from compiled code, which inlines it."""
-    return register_jitable(forceinline=True, **_OPTIONS)(function)
+    return register_jitable(forceinline=True, **_KERNEL_OPTIONS)(function)
 
 
 def register_intrinsic(
