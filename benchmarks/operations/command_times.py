@@ -114,6 +114,7 @@ def time_devices(timer: Timer, size: InputSize, urls: str) -> None:
     run(f"{device_command} --data-directory scanner --steps 1", "(restart)")
     run(f"{device_command} --data-directory replacement --steps 0", "(replacement)")
     run(f"complete short {scanner} --data-directory scanner")
+    run(f"complete short {scanner} --data-directory scanner --suggestions 3", "--suggestions")
     run(f"complete short {scanner}", "(no data directory)")
     run(
         f"fleet --job-directory job {urls} --output-directory run --devices {_FLEET_DEVICE_COUNT} "
@@ -136,6 +137,8 @@ def time_device_calls(timer: Timer, pool: LocalPool) -> None:
         call("Device.run_step (after a removal)", device.run_step)
         call("Device.complete", device.complete, "short pi", 8)
         call("Device.complete (a long prompt)", device.complete, " ".join(texts[:8]), 8)
+        for text in ("short pi", "short pic"):
+            call(f"Device.suggest ({text})", device.suggest, text)
         for name in ("get_note_ids", "synchronize", "compute_digest", "renew_credential"):
             call(f"Device.{name}", getattr(device, name))
 
@@ -155,7 +158,7 @@ def time_operator_calls(timer: Timer, pool: LocalPool) -> None:
     connection.close()
 
 
-def time_operator_commands(timer: Timer, pool: LocalPool, urls: str) -> None:
+def time_operator_commands(timer: Timer, urls: str) -> None:
     run, operator = timer.run_command, f"{urls} --credential job/secrets/operator.json"
     run(f"issue-enrollment-token --job-directory job {urls} --site east --device-limit 9 --output-file east")
     for arguments in (
@@ -175,9 +178,7 @@ def time_operator_commands(timer: Timer, pool: LocalPool, urls: str) -> None:
         "status",
     ):
         run(f"{arguments} {operator}")
-    with pool.create_client() as client:
-        version = client.list_checkpoints()[-1].version
-    run(f"checkpoints --name {version} good {operator}", "--name")
+    run(f"checkpoints --save good {operator}", "--save")
     run(f"revert --checkpoint good {operator}")
     run(f"status --device scanner {operator}", "--device")
     run(f"export --job-directory job {urls} --output-directory model")
@@ -210,7 +211,7 @@ def time_job(timer: Timer, size: InputSize, seed: int) -> None:
         timer.call_function("serve (first start)", pool.start_servers)
         time_devices(timer, size, urls)
         time_device_calls(timer, pool)
-        time_operator_commands(timer, pool, urls)
+        time_operator_commands(timer, urls)
         time_operator_calls(timer, pool)
         time_recovery(timer, pool, urls)
 

@@ -10,11 +10,8 @@ from splittune.device.passes.packer import NoteTokenizer
 from splittune.job.architecture import Architecture
 from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.settings import JobDirectory
-from splittune.model.families import read_architecture
-from splittune.model.job_weights import load_base_weights
-from splittune.model.preparation import source_model
 from splittune.model.scoring import NoteScorer, NoteTotals, load_tokenizer
-from splittune.model.weight_arrays import WeightSource
+from splittune.model.weight_arrays import WeightSource, load_base_arrays
 
 
 class UnsplitModel(NamedTuple):
@@ -29,11 +26,15 @@ class UnsplitModel(NamedTuple):
 
 def load_base_model(job: JobDirectory) -> UnsplitModel:
     """Return the job's model before training."""
-    return UnsplitModel(job.load_settings().architecture, load_tokenizer(job), load_base_weights(job))
+    return UnsplitModel(job.load_settings().architecture, load_tokenizer(job), load_base_arrays(job))
 
 
 def load_exported_model(model: str) -> UnsplitModel:
     """Return model, a Hugging Face name or a directory, with its own tokenizer."""
+    # These import PyTorch and Transformers, which takes seconds.
+    from splittune.model.families import read_architecture
+    from splittune.model.preparation import source_model
+
     architecture = read_architecture(source_model.load_config(model))
     source = source_model.load_tokenizer(model, vocabulary_size=None, texts=())
     with tempfile.TemporaryDirectory() as directory:
