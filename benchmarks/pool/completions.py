@@ -10,6 +10,7 @@ model, whose searches are those of real use.
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import os
@@ -84,7 +85,7 @@ def run_typists(
 
 
 def measure_stage(
-    arguments: argparse.Namespace, pool: LocalPool, url: str, word_rate: float
+    arguments: argparse.Namespace, pool: LocalPool, url: str, step_rate: float, word_rate: float
 ) -> dict[str, object]:
     start_time, process_count = time.time() + _START_SECONDS, arguments.processes if word_rate else 0
     with (
@@ -96,8 +97,8 @@ def measure_stage(
         command = [
             *(*SPLITTUNE_COMMAND, "fleet", "--json", "--load-generator", f"--url={pool.urls[0]}"),
             *(f"--job-directory={pool.job.path}", f"--output-directory={directory}/fleet"),
-            *(f"--notes={arguments.train}", f"--rate={arguments.step_rate}", f"--start-time={start_time}"),
-            *(f"--devices={round(3 * arguments.step_rate)}", f"--first-device={random.randrange(10**6)}"),
+            *(f"--notes={arguments.train}", f"--rate={step_rate}", f"--start-time={start_time}"),
+            *(f"--devices={round(3 * step_rate)}", f"--first-device={random.randrange(10**6)}"),
             *(f"--warmup-seconds={_WARMUP_SECONDS}", f"--duration-seconds={arguments.seconds}"),
         ]
         fleet = group.start_process(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
@@ -141,8 +142,8 @@ def main() -> None:
     parser.add_argument(
         "--server-cores", type=int, default=8, help="the first ones; the load gets the others"
     )
-    parser.add_argument("--step-rate", type=float, required=True, help="offered steps a second")
-    parser.add_argument("--word-rate", type=float, action="append", required=True, help="of each stage")
+    parser.add_argument("--step-rate", type=float, action="append", required=True, help="of the stages")
+    parser.add_argument("--word-rate", type=float, action="append", required=True, help="with each step rate")
     parser.add_argument("--round-trip-seconds", type=float, default=0.04)
     parser.add_argument("--loss", type=float, default=0.0, help="fraction of the typists' packets")
     parser.add_argument("--processes", type=int, default=4, help="of typists")
@@ -164,8 +165,8 @@ def main() -> None:
         server.cores = cores[: arguments.server_cores]
         server.extra_arguments = [f"--listen=0.0.0.0:{url.rpartition(':')[2]}", f"--advertise-url={url}"]
         pool.start_servers()
-        for word_rate in arguments.word_rate:
-            print(json.dumps(measure_stage(arguments, pool, url, word_rate)), flush=True)
+        for rates in itertools.product(arguments.step_rate, arguments.word_rate):
+            print(json.dumps(measure_stage(arguments, pool, url, *rates)), flush=True)
 
 
 if __name__ == "__main__":

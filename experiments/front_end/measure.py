@@ -78,6 +78,7 @@ async def serve_in_child(arguments, settings, secrets, gateway):
         start=start,
         gateway=gateway,
         describe_job=None,
+        complete_tree=None,
         is_near_capacity=lambda: arguments.near_capacity,
         statistics=statistics,
     )

@@ -25,7 +25,8 @@ from splittune.protocol.identifiers import (
     hash_steps,
 )
 from splittune.protocol.messages import Ack, Refusal, RefusalCause, Rejection, RejectionCause
-from splittune.server.completions.requests import build_front_description, decode_tree
+from splittune.server.completions.front_description import build_front_description
+from splittune.server.frontend.completions import decode_tree
 
 _HISTORY_PAGE_SIZE = 7
 _current_request = threading.local()

@@ -70,7 +70,7 @@ def enumerate_words(typed):
     ("token_ids", "typed"), [([5], b" "), ([5, 2], b" a"), ([5, 3], b" ab"), ([5, 1, 5, 6], b" ab")]
 )
 def test_words_have_their_exact_probabilities_however_the_prompt_is_tokenized(token_ids, typed, monkeypatch):
-    monkeypatch.setattr(word_search, "MIN_PROBABILITY", 0)
+    monkeypatch.setattr(word_search, "MIN_PROBABILITIES", [0])
     monkeypatch.setattr(word_search, "MIN_ADVANTAGE", 0)
     expected = Counter(
         {rest.decode(errors="replace"): value for rest, value in enumerate_words(typed).items()}

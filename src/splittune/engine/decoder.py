@@ -35,7 +35,7 @@ class Row:
 
     parent: "Row | None"
     position: int
-    inputs: npt.NDArray[np.floating[Any]]  # [hidden_size]
+    inputs: npt.NDArray[np.floating[Any]]  # [hidden_size], of one type in all rows
     weights_key: Hashable = None  # Identifies the weights that gave the fields below. None: they are invalid.
     keys_and_values: npt.NDArray[np.float32] | None = None
     address: int = 0  # Of keys_and_values.
@@ -102,9 +102,11 @@ class Decoder:
         if not batch:
             return
         trace = self._get_trace(max(len(batch), *(row.position + 1 for row in batch)))
-        for index, row in enumerate(batch):
+        # NumPy would release the GIL for each row's copy, and then wait for it (journal/1803).
+        inputs = np.frombuffer(b"".join(row.inputs.data for row in batch), batch[0].inputs.dtype)
+        trace.inputs[: len(batch)] = inputs.reshape(len(batch), -1)
+        for row in batch:
             row.weights_key = row.query = row.selection = None
-            trace.inputs[index] = row.inputs
             if row.keys_and_values is None:
                 row.keys_and_values = np.empty(self._stored_value_count, np.float32)
                 row.address = row.keys_and_values.ctypes.data

@@ -20,7 +20,8 @@ from splittune.protocol.completions import Candidate, Goal, get_max_row_count
 _WHITESPACE = re.compile(rb"\s")
 _MAX_RESPELLED_BYTES = 24  # Text without spaces, such as Chinese, is one long word.
 # These three trade round trips and rows for accuracy (journal/1801).
-MIN_PROBABILITY = 0.001  # Of a branch that is extended, given the typed bytes.
+# Of a branch that is extended, given the typed bytes, by its parent's distance from the prompt's rows.
+MIN_PROBABILITIES = (0.001, 0.001, 0.03, 0.1)
 EXTRA_BRANCH_COUNT = 3  # A level has this many more rows than the search needs words.
 MIN_ADVANTAGE = 3.0  # A branch is extended if it is this many times as likely as the result's last word.
 
@@ -64,6 +65,7 @@ class WordSearch:
         self.table, self._tree, self._goal, self._word_count = table, tree, goal, word_count
         self._max_position_count = max_position_count
         prompt = tree.list_path(tree.prompt_index)
+        self._distances = dict.fromkeys(prompt, 0)  # Without drafts, each unit is a round trip.
         self._free_row_count = get_max_row_count(len(prompt), max_position_count) - len(tree.token_ids)
         self._typed = b" " if tree.ends_with_space and len(prompt) > 1 and goal is not Goal.TOKEN else b""
         while goal is not Goal.TOKEN and len(prompt) > 1 and not _WHITESPACE.search(self._typed):
@@ -112,20 +114,28 @@ class WordSearch:
             candidates = _rank_words(words, scale)[: self._word_count]
         else:
             candidates = [self._build_candidate(branch, scale) for branch in heapq.nlargest(1, spellings)]
-        threshold = MIN_PROBABILITY
-        if self._goal is not Goal.WORDS and candidates:
-            threshold = candidates[0].probability
-        elif len(candidates) == self._word_count:
-            threshold = max(threshold, MIN_ADVANTAGE * candidates[-1].probability)
+        return SearchResult(candidates, self._select_extensions(branches, candidates, scale))
+
+    def _select_extensions(
+        self, branches: list[Branch], candidates: list[Candidate], scale: float
+    ) -> list[tuple[int, int]]:
+        """scale conditions a branch's probability on the typed bytes. It is 0 until rows spell them."""
+
+        def is_promising(branch: Branch) -> bool:
+            probability, distance = branch.probability * scale, self._distances[branch.parent_index]
+            if not scale or (not candidates and branch is branches[0]):
+                return True
+            if self._goal is not Goal.WORDS:
+                return bool(candidates) and probability > candidates[0].probability
+            if (
+                len(candidates) == self._word_count
+                and probability <= MIN_ADVANTAGE * candidates[-1].probability
+            ):
+                return False
+            return probability > MIN_PROBABILITIES[min(distance, len(MIN_PROBABILITIES) - 1)]
+
         branches = heapq.nlargest(min(self._word_count + EXTRA_BRANCH_COUNT, self._free_row_count), branches)
-        extensions = [
-            (branch.parent_index, branch.token_id)
-            for branch in branches
-            if not scale
-            or branch.probability * scale > threshold
-            or (not candidates and branch is branches[0])
-        ]
-        return SearchResult(candidates, extensions)
+        return [(branch.parent_index, branch.token_id) for branch in filter(is_promising, branches)]
 
     def _plan_queries(self) -> None:
         """Query the anchor, and each descendant that can lead to a result."""
@@ -141,6 +151,7 @@ class WordSearch:
                 self.queries[index] = self.table.word_continuation
             self._children[parent, tree.token_ids[index]] = index
             self._positions[index] = self._positions[parent] + 1
+            self._distances.setdefault(index, self._distances[parent] + 1)
 
     def _is_spelling(self, index: int) -> bool:
         """Return whether the token after a row is constrained by the typed bytes."""

@@ -176,6 +176,7 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
             start=Start(services.settings, str(services.secrets.path), address),
             gateway=services.steps,
             describe_job=device_api.describe_job,
+            complete_tree=device_api.complete_tree,
             assign_site=services.steps.assign_site,
             is_near_capacity=services.steps.is_near_capacity,
             statistics=services.statistics,

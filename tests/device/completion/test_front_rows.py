@@ -6,7 +6,7 @@ from splittune.device.completion.front_rows import FrontRows
 from splittune.device.replay.front import replay_front
 from splittune.job.settings import JobDirectory
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
-from splittune.server.completions.requests import build_front_description
+from splittune.server.completions.front_description import build_front_description
 from tests.support.models import build_model, save_model
 
 PATHS = [(0,), (0, 5), (0, 9), (0, 5, 7), (0, 9, 7), (0, 5, 7, 8)]

@@ -23,6 +23,7 @@ from splittune.protocol.messages import (
     SubmitRequest,
 )
 from tests.device.test_recovery import flip_middle_bit, truncate_file
+from tests.server.completions.test_requests import build_request
 from tests.support.raw_devices import TIMEOUT_SECONDS, build_payload, retry_refusals
 
 
@@ -257,7 +258,11 @@ def test_revoked_device_is_rejected_on_every_endpoint_until_restored(operator, d
         device.send_message("/v1/job", None),
         device.send_message("/v1/bundle/bundle.json", None),
         device.send_message("/v1/history", HistoryRequest(job_id=job_id, after_sequence=0)),
-        device.send_message("/v1/predict", PredictRequest(job_id=job_id, activations=b"")),
+        device.send_message(
+            "/v1/predict", PredictRequest(job_id=job_id, activations=device.build_payload().plus)
+        ),
+        device.send_message("/v1/complete", build_request(device)),
+        device.send_message("/v1/front", None),
     ]
     assert {reply.cause for reply in replies} == {"revoked"}
     operator.execute_command(SetRevoked([device.device_id], is_revoked=False))

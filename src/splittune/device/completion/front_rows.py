@@ -3,6 +3,7 @@
 The ONNX graph cannot: it computes two passes over every token of every candidate's whole prompt.
 """
 
+import math
 import secrets
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -22,6 +23,7 @@ from splittune.protocol.completions import FrontDescription
 TokenPath = tuple[int, ...]  # The tokens from the start of the text to a row.
 
 _FRONT_ID_SIZE_BYTES = 16
+_MAX_SEPARATE_ROW_COUNT, _BLOCK_ROW_COUNT = 8, 32  # See journal/1803.
 
 
 class _Row(NamedTuple):
@@ -46,6 +48,14 @@ class _TreeOperations(NumpyOperations):
         for index, path in enumerate(paths[1:], 1):
             is_visible[index] |= is_visible[indexes[path[:-1]]]
         self._mask = np.where(is_visible[start:], np.float32(0), np.float32(-np.inf))
+
+    def apply_linear(self, name: str, inputs: Array) -> Array:
+        """A matrix product first repacks the weights. Few rows are faster one by one, on cached blocks."""
+        if len(inputs) > _MAX_SEPARATE_ROW_COUNT:
+            return super().apply_linear(name, inputs)
+        weight = self._get_weight(f"{name}.weight")
+        blocks = weight.reshape(-1, 1, math.gcd(len(weight), _BLOCK_ROW_COUNT), weight.shape[1])
+        return self._add_bias(name, (blocks @ inputs[:, :, None]).swapaxes(0, 1).reshape(len(inputs), -1))
 
     def apply_attention(self, projections: Array) -> Array:
         query, key, value = self.split_heads(projections)

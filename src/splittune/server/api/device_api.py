@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -11,23 +11,22 @@ from aiohttp.typedefs import Handler
 from splittune.common.checked_file import CheckedFile
 from splittune.common.credentials import Role
 from splittune.common.errors import InvalidInputError
+from splittune.common.signing import Ticket
 from splittune.job.bundle import BUNDLE_FILE_NAMES, LEGACY_GRAPH_FILE_NAME
-from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest
+from splittune.protocol.completions import CacheMiss, Candidates
 from splittune.protocol.messages import (
     PROTOCOL_VERSION,
     BundleFile,
     HistoryRequest,
     JobDescription,
-    Prediction,
-    PredictRequest,
     RefusalCause,
-    RejectionCause,
 )
 from splittune.server.admission.shared_call import SharedCall
 from splittune.server.api.downloads import stream_file
-from splittune.server.completions.requests import build_front_description, convert_prediction, decode_tree
+from splittune.server.completions.front_description import build_front_description
+from splittune.server.frontend.link import CompleteCall
 from splittune.server.frontend.validation import PayloadValidator
-from splittune.server.interface import Caller, build_caller, build_refusal, build_rejection
+from splittune.server.interface import Caller, build_caller, build_refusal
 from splittune.server.replies import (
     REQUEST_ERRORS,
     authenticate_request,
@@ -63,9 +62,7 @@ class DeviceApi:
         return [
             web.get("/v1/bundle/{name}", self._wrap_handler(self._get_bundle_file)),
             web.post("/v1/history", self._wrap_handler(self._read_history)),
-            web.post("/v1/predict", self._wrap_handler(self._predict_token, counts_overload=False)),
             web.get("/v1/front", self._wrap_handler(self._describe_front)),
-            web.post("/v1/complete", self._wrap_handler(self._complete_tree, counts_overload=False)),
         ]
 
     async def describe_job(self, caller: Caller) -> JobDescription:
@@ -80,26 +77,29 @@ class DeviceApi:
             server_urls=self._services.steps.list_server_urls(),
         )
 
+    async def complete_tree(self, call: CompleteCall) -> Candidates | CacheMiss:
+        await self._services.steps.check_access(call.caller)
+        await self._check_lineage(call.caller, call.last_ticket)
+        reply = await self._services.completions.complete_tree(
+            call.caller.device_key, call.request, call.tree
+        )
+        await self._services.steps.check_access(call.caller)  # The search has made the ledger current.
+        return reply
+
     async def _check_current_access(self, caller: Caller) -> None:
         """Check caller against every revocation that returned before this call."""
         await self._current_ledger.wait_for_call()
         await self._services.steps.check_access(caller)
 
-    async def _check_lineage(
-        self, caller: Caller, message: HistoryRequest | PredictRequest | CompleteRequest
-    ) -> None:
-        """Refuse the read, and stop the pool, if message's ticket proves a commit that the pool lacks."""
-        services, job_id = self._services, self._services.settings.job_id
-        check_job(message.job_id, job_id)
-        if ticket := verify_last_ticket(services.secrets.signer, job_id, caller, message.last_ticket):
-            await services.steps.rollback_detector.check_ticket(caller.device_id, ticket, is_diverged=True)
-            await services.steps.check_access(caller)
+    async def _check_lineage(self, caller: Caller, last_ticket: Ticket | None) -> None:
+        """Refuse the read, and stop the pool, if last_ticket proves a commit that the pool lacks."""
+        if last_ticket is not None:
+            steps = self._services.steps
+            await steps.rollback_detector.check_ticket(caller.device_id, last_ticket, is_diverged=True)
+            await steps.check_access(caller)
 
-    def _wrap_handler(self, handler: _DeviceHandler, *, counts_overload: bool = True) -> Handler:
-        """Add authentication, revocation and error responses to handler.
-
-        Completions count their own refusals for lack of capacity, which say nothing about that of training.
-        """
+    def _wrap_handler(self, handler: _DeviceHandler) -> Handler:
+        """Add authentication, revocation and error responses to handler."""
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             site = None
@@ -112,8 +112,7 @@ class DeviceApi:
                 return await handler(request, caller)
             except REQUEST_ERRORS as error:
                 reply = convert_error(error)
-                if counts_overload or reply.cause not in (RefusalCause.OVERLOADED, RefusalCause.RATE_LIMITED):
-                    self._services.statistics.record_failure(reply, site)
+                self._services.statistics.record_failure(reply, site)
                 return encode_response(reply)
 
         return handle_request
@@ -130,7 +129,9 @@ class DeviceApi:
         message = decode_message(
             await read_body(request, self._validator.max_body_size_bytes), HistoryRequest
         )
-        await self._check_lineage(caller, message)
+        signer, job_id = self._services.secrets.signer, self._services.settings.job_id
+        check_job(message.job_id, job_id)
+        await self._check_lineage(caller, verify_last_ticket(signer, job_id, caller, message.last_ticket))
         if message.after_sequence < 0:
             raise InvalidInputError(f"after_sequence={message.after_sequence} must be at least 0")
         if caller.device_key in self._history_readers:
@@ -168,46 +169,5 @@ class DeviceApi:
         finally:
             self._history_slots.release()
 
-    async def _predict_token(self, request: web.Request, caller: Caller) -> web.Response:
-        message = decode_message(
-            await read_body(request, self._validator.max_body_size_bytes), PredictRequest
-        )
-        await self._check_lineage(caller, message)
-        with _reject_invalid_payload():
-            self._validator.validate_prompt(message.activations)
-        hidden_size = self._services.settings.architecture.hidden_size
-        reply = await self._run_search(caller, convert_prediction(message, hidden_size))
-        assert isinstance(reply, Candidates), "the request has all rows"
-        token_id = reply.candidates[0].token_ids[-1]
-        return encode_response(
-            Prediction(
-                token_id=token_id, version=reply.version, weights=reply.weights, is_pinned=reply.is_pinned
-            )
-        )
-
     async def _describe_front(self, request: web.Request, caller: Caller) -> web.Response:
         return encode_response(self._front_description)
-
-    async def _complete_tree(self, request: web.Request, caller: Caller) -> web.Response:
-        message = decode_message(
-            await read_body(request, self._validator.max_body_size_bytes), CompleteRequest
-        )
-        await self._check_lineage(caller, message)
-        return encode_response(await self._run_search(caller, message))
-
-    async def _run_search(self, caller: Caller, message: CompleteRequest) -> Candidates | CacheMiss:
-        with _reject_invalid_payload():
-            tree = decode_tree(message, self._services.settings)
-            if message.activations:
-                self._validator.validate_float16_values("activations", message.activations)
-        reply = await self._services.completions.complete_tree(caller.device_key, message, tree)
-        await self._services.steps.check_access(caller)
-        return reply
-
-
-@contextlib.contextmanager
-def _reject_invalid_payload() -> Iterator[None]:
-    try:
-        yield
-    except InvalidInputError as error:
-        raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error

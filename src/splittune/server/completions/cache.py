@@ -44,9 +44,8 @@ class PromptCache:
         for index, (parent_index, token_id) in enumerate(zip(tree.parents, tree.token_ids, strict=True)):
             parent = rows[parent_index] if index else None
             if index >= cached_count:  # The copy lets the request's body be freed.
-                rows.append(
-                    Row(parent, parent.position + 1 if parent else 0, inputs[index - cached_count].copy())
-                )
+                row_inputs = np.frombuffer(inputs[index - cached_count].tobytes(), "<f2")
+                rows.append(Row(parent, parent.position + 1 if parent else 0, row_inputs))
             elif row := cached_rows.get((parent, token_id)):
                 rows.append(row)
             else:

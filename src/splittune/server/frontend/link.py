@@ -15,7 +15,9 @@ from typing import Generic, TypeVar, cast
 import msgspec
 
 from splittune.common.signing import Ticket
+from splittune.inference.word_search import TokenTree
 from splittune.job.settings import JobSettings
+from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest
 from splittune.protocol.messages import Ack, JobDescription, Refusal, RefusalCause, Rejection
 from splittune.server.interface import Caller, Permit, Receipt, RequestError, Upload, build_refusal
 
@@ -46,6 +48,14 @@ class DescribeCall(msgspec.Struct, tag=2, array_like=True):
     caller: Caller
 
 
+class CompleteCall(msgspec.Struct, tag=8, array_like=True):
+    call_id: int
+    caller: Caller
+    request: CompleteRequest
+    tree: TokenTree  # That of request.
+    last_ticket: Ticket | None
+
+
 class FrontEndReport(msgspec.Struct, tag=3, array_like=True):
     """The response to a `Tick`."""
 
@@ -74,7 +84,7 @@ class Start(msgspec.Struct, tag=6, array_like=True):
     api_address: str  # The Unix socket of the server's own HTTP handlers.
 
 
-Result = Permit | Ack | Receipt | JobDescription | Refusal | Rejection
+Result = Permit | Ack | Receipt | JobDescription | Candidates | CacheMiss | Refusal | Rejection
 
 
 class CallResponse(msgspec.Struct, tag=7, array_like=True):
@@ -82,7 +92,7 @@ class CallResponse(msgspec.Struct, tag=7, array_like=True):
     result: Result
 
 
-Call = BeginCall | SubmitCall | DescribeCall
+Call = BeginCall | SubmitCall | DescribeCall | CompleteCall
 FrontEndMessage = Call | FrontEndReport | Failure
 ServerMessage = Start | CallResponse | Tick
 
@@ -157,6 +167,7 @@ class RemoteGateway:
         # After this time without a message, new calls are refused.
         self.inactivity_timeout_seconds = math.inf
         self.is_server_near_capacity = False
+        self.last_completion_time = -math.inf
         self._last_message_time = time.monotonic()
         self._call_ids = itertools.count()
         self._results: dict[int, asyncio.Future[Result]] = {}
@@ -180,6 +191,14 @@ class RemoteGateway:
     async def describe_job(self, caller: Caller) -> JobDescription:
         result = await self._send_call(DescribeCall(next(self._call_ids), caller))
         assert isinstance(result, JobDescription)
+        return result
+
+    async def complete_tree(
+        self, caller: Caller, request: CompleteRequest, tree: TokenTree, last_ticket: Ticket | None
+    ) -> Candidates | CacheMiss:
+        self.last_completion_time = time.monotonic()
+        result = await self._send_call(CompleteCall(next(self._call_ids), caller, request, tree, last_ticket))
+        assert isinstance(result, Candidates | CacheMiss)
         return result
 
     def _send_call(self, call: Call) -> asyncio.Future[Result]:

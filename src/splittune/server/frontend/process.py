@@ -23,6 +23,8 @@ from splittune.server.frontend.routes import Router
 from splittune.server.replies import hide_client_errors
 
 _BATCH_SECONDS = 0.02
+# A person waits for a completion, and each of its requests waits for two batches (journal/1803).
+_COMPLETION_BATCH_SECONDS, _COMPLETION_WINDOW_SECONDS = 0.004, 0.5
 _MIN_BATCHED_REQUESTS_PER_SECOND = 150
 _ITERATIONS_PER_BATCH = 5  # From a request's last byte to the write on the link.
 _FLUSH_SECONDS = 0.02
@@ -88,13 +90,14 @@ async def _batch_events(
         if not is_loaded:
             await asyncio.sleep(TICK_INTERVAL_SECONDS)
         while is_loaded and time.monotonic() < start_time + TICK_INTERVAL_SECONDS:
-            end_time = time.monotonic() + _BATCH_SECONDS
+            is_completing = time.monotonic() - gateway.last_completion_time < _COMPLETION_WINDOW_SECONDS
+            end_time = time.monotonic() + (_COMPLETION_BATCH_SECONDS if is_completing else _BATCH_SECONDS)
             for _ in range(_ITERATIONS_PER_BATCH):
                 await asyncio.sleep(0)
             while gateway.link.unsent_bytes and time.monotonic() < end_time:
                 await asyncio.sleep(0.001)
             time.sleep(max(end_time - time.monotonic(), 0))
-            if gateway.is_server_near_capacity and not gateway.link.unsent_bytes:
+            if gateway.is_server_near_capacity and not (is_completing or gateway.link.unsent_bytes):
                 poller.poll(1000 * TICK_INTERVAL_SECONDS)
         elapsed_seconds = time.monotonic() - start_time
         is_loaded = count_requests() - previous_count >= _MIN_BATCHED_REQUESTS_PER_SECOND * elapsed_seconds

@@ -1,4 +1,4 @@
-"""Answers `begin`, `submit` and `job` through the gateway, and forwards every other request."""
+"""Answers `begin`, `submit`, `job` and completions through the gateway, and forwards every other request."""
 
 import asyncio
 from collections import OrderedDict
@@ -14,9 +14,18 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.signing import Identity, Signer
 from splittune.common.tcp import delay_acknowledgements
 from splittune.job.settings import JobSettings
-from splittune.protocol.messages import BeginRequest, Refusal, RefusalCause, Rejection, SubmitRequest
+from splittune.protocol.completions import CompleteRequest
+from splittune.protocol.messages import (
+    BeginRequest,
+    PredictRequest,
+    Refusal,
+    RefusalCause,
+    Rejection,
+    SubmitRequest,
+)
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
+from splittune.server.frontend.completions import CompletionRequests
 from splittune.server.frontend.forwarding import Forwarder
 from splittune.server.frontend.heartbeats import HeartbeatSchedule, can_receive_heartbeats, prefers_heartbeats
 from splittune.server.frontend.link import Failure, RemoteGateway
@@ -35,13 +44,13 @@ from splittune.server.replies import (
     send_interim_response,
 )
 
-_SUBMIT_PATH = "/v1/submit"
+_SUBMIT_PATH, _COMPLETE_PATH, _PREDICT_PATH = "/v1/submit", "/v1/complete", "/v1/predict"
+_CAPACITY_CAUSES = RefusalCause.OVERLOADED, RefusalCause.RATE_LIMITED
 _MAX_SMALL_BODY_BYTES = 2_048
 _MAX_CONCURRENT_FULL_UPLOADS = 256
 _MAX_DOWNLOADS_PER_DEVICE = 8  # Each holds over 1 MB of buffers while its client reads nothing.
 _MAX_DOWNLOAD_COUNT = 512
 _MAX_FORWARDED_REQUEST_COUNT = 256  # For each role.
-_MAX_COMPLETION_COUNT = 64  # The last of them waits 0.13 s for its start.
 _MAX_ANONYMOUS_REQUEST_COUNT = 1_024  # Two seconds of requests. A refused health check removes the server.
 _MAX_ENROLLMENT_COUNT = 2_048  # Each waits for about three rounds.
 _MAX_SESSION_COUNT = 100_000
@@ -84,7 +93,6 @@ class Router:
         self._gateway = gateway
         self._download_forwarder = Forwarder(api_address, _MAX_DOWNLOAD_COUNT)
         self._device_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
-        self._completion_forwarder = Forwarder(api_address, _MAX_COMPLETION_COUNT)
         self._operator_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._monitor_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._enrollment_forwarder = Forwarder(api_address, _MAX_ENROLLMENT_COUNT)
@@ -92,6 +100,7 @@ class Router:
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
         self._steps = StepRequests(settings, signer, gateway)
+        self._completions = CompletionRequests(settings, signer, gateway)
         self.heartbeats = HeartbeatSchedule(self._steps.heartbeat_seconds)
         self._repeated_requests = RepeatedRequests(self.heartbeats)
         gateway.inactivity_timeout_seconds = 4 / 3 * self._steps.heartbeat_seconds
@@ -128,7 +137,7 @@ class Router:
                 await _refuse_excess_request()
             return await self._route_device_request(request, identity, caller)
         except (RequestError, InvalidInputError) as error:
-            return encode_response(self._record_failure(error, caller))
+            return encode_response(self._record_failure(error, caller, request.path))
         finally:
             self.heartbeats.remove_request(request)
             delay_acknowledgements(request.transport)
@@ -144,44 +153,47 @@ class Router:
             if not requests.try_consume(self._loop.time()):
                 del body
                 await _refuse_excess_request()
-            pending_reply = self._answer_step(caller, path, body, has_heartbeats)
+            pending_reply = self._answer_call(caller, path, body, has_heartbeats)
             del body
             return await pending_reply
         except (RequestError, InvalidInputError) as error:
-            return self._record_failure(error, caller)
+            return self._record_failure(error, caller, path)
 
-    def _answer_step(
+    def _answer_call(
         self, caller: Caller, path: str, body: bytes, has_heartbeats: bool
     ) -> Awaitable[msgspec.Struct]:
         """The caller must keep no reference to body, so that it is freed before the wait."""
         if path == _SUBMIT_PATH:
             return self._steps.submit_step(caller, decode_message(body, SubmitRequest), has_heartbeats)
+        if path == _COMPLETE_PATH:
+            return self._completions.complete_tree(caller, decode_message(body, CompleteRequest))
+        if path == _PREDICT_PATH:
+            return self._completions.predict_token(caller, decode_message(body, PredictRequest))
         return self._steps.begin_step(caller, decode_message(body, BeginRequest), has_heartbeats)
 
-    def _record_failure(self, error: Exception, caller: Caller | None) -> Refusal | Rejection:
+    def _record_failure(self, error: Exception, caller: Caller | None, path: str) -> Refusal | Rejection:
+        """Completions count their own refusals for lack of capacity, which say nothing about training's."""
         reply = convert_error(error)
-        self._gateway.link.send_message(Failure(reply, caller))
+        if path not in (_COMPLETE_PATH, _PREDICT_PATH) or reply.cause not in _CAPACITY_CAUSES:
+            self._gateway.link.send_message(Failure(reply, caller))
         return reply
 
     async def _route_device_request(
         self, request: web.BaseRequest, identity: Identity, caller: Caller
     ) -> web.StreamResponse:
         match request.method, request.path:
-            case "POST", "/v1/submit" | "/v1/begin" as path:
+            case "POST", "/v1/submit" | "/v1/begin" | "/v1/complete" | "/v1/predict" as path:
                 has_heartbeats = self._start_heartbeats(request)
-                max_size_bytes = self._max_upload_bytes if path == _SUBMIT_PATH else _MAX_SMALL_BODY_BYTES
+                max_size_bytes = _MAX_SMALL_BODY_BYTES if path == "/v1/begin" else self._max_upload_bytes
                 if isinstance(request.protocol, RepeatingConnection):
                     answer_request = partial(self._answer_repeated_request, identity, path, has_heartbeats)
                     sends_heartbeats = has_heartbeats and prefers_heartbeats(request)
                     route = Route(self._repeated_requests, max_size_bytes, sends_heartbeats, answer_request)
                     request.protocol.add_route(request, route)
-                reply = await self._answer_step(
+                reply = await self._answer_call(
                     caller, path, await self._read_body(request, caller, max_size_bytes), has_heartbeats
                 )
                 return encode_response(reply)
-            case "POST", "/v1/complete" | "/v1/predict":
-                body = await self._read_body(request, caller, self._max_upload_bytes)
-                return await self._completion_forwarder.forward_request(request, body)
             case "POST", path:
                 body = await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES)
                 forwarder = self._enrollment_forwarder if path == "/v1/renew" else self._device_forwarder

@@ -20,6 +20,7 @@ from splittune.server.frontend.link import (
     TICK_INTERVAL_SECONDS,
     BeginCall,
     CallResponse,
+    CompleteCall,
     DescribeCall,
     Failure,
     FrontEndMessage,
@@ -53,6 +54,7 @@ class Backend:
     start: Start
     gateway: StepGateway
     describe_job: Callable[[Caller], Awaitable[JobDescription]]
+    complete_tree: Callable[[CompleteCall], Awaitable[Result]]
     assign_site: Callable[[Caller], Caller]
     is_near_capacity: Callable[[], bool]
     statistics: ServerStatistics
@@ -172,6 +174,8 @@ class FrontEndSupervisor:
                 )
             case DescribeCall():
                 result = backend.describe_job(message.caller)
+            case CompleteCall():
+                result = backend.complete_tree(message)
         call = asyncio.create_task(_handle_call(link, message.call_id, result))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)

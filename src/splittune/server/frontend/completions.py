@@ -1,52 +1,79 @@
-"""The messages of completions. A tree that `decode_tree` returns cannot index out of range."""
+"""The stateless half of `complete` and `predict`. A request that passes cannot index out of range."""
 
+import contextlib
 import struct
+from collections.abc import Iterator
 
 import msgspec
 
 from splittune.common.errors import InvalidInputError
+from splittune.common.signing import Signer
 from splittune.inference.word_search import TokenTree
-from splittune.job.settings import JobDirectory, JobSettings
-from splittune.model.tensor_files import TensorReader
+from splittune.job.settings import JobSettings
 from splittune.protocol.completions import (
     MAX_FRONT_ID_SIZE_BYTES,
     MAX_WORD_COUNT,
+    CacheMiss,
+    Candidates,
     CompleteRequest,
-    FrontDescription,
     Goal,
     encode_tree,
     get_max_row_count,
 )
-from splittune.protocol.messages import PredictRequest
+from splittune.protocol.messages import Prediction, PredictRequest, RejectionCause
+from splittune.server.frontend.link import RemoteGateway
+from splittune.server.frontend.validation import PayloadValidator
+from splittune.server.interface import Caller, build_rejection
+from splittune.server.replies import check_job, verify_last_ticket
 
 
-def build_front_description(job: JobDirectory, settings: JobSettings) -> FrontDescription:
-    position_embedding = b""
-    if settings.architecture.has_learned_positions:
-        rows = TensorReader(job.position_weights_path)["position_embedding.weight"]
-        position_embedding = rows[: settings.device.max_step_tokens].astype("<f4").tobytes()
-    return FrontDescription(
-        job_id=settings.job_id,
-        architecture=msgspec.to_builtins(settings.architecture),
-        cut_layer=settings.cut_layer,
-        position_embedding=position_embedding,
-    )
+class CompletionRequests:
+    """Methods raise RequestError for a refusal or a rejection."""
+
+    def __init__(self, settings: JobSettings, signer: Signer, gateway: RemoteGateway) -> None:
+        self._validator = PayloadValidator(settings)
+        self._settings = settings
+        self._signer = signer
+        self._gateway = gateway
+
+    async def complete_tree(self, caller: Caller, request: CompleteRequest) -> Candidates | CacheMiss:
+        check_job(request.job_id, self._settings.job_id)
+        with _reject_invalid_payload():
+            tree = decode_tree(request, self._settings)
+            if request.activations:
+                self._validator.validate_float16_values("activations", request.activations)
+        last_ticket = verify_last_ticket(self._signer, request.job_id, caller, request.last_ticket)
+        return await self._gateway.complete_tree(caller, request, tree, last_ticket)
+
+    async def predict_token(self, caller: Caller, request: PredictRequest) -> Prediction:
+        """Answer a device of a release before 0.4.0. Its request has no token ids to cache by."""
+        check_job(request.job_id, self._settings.job_id)
+        with _reject_invalid_payload():
+            self._validator.validate_prompt(request.activations)
+        row_count = len(request.activations) // (2 * self._settings.architecture.hidden_size)
+        token_ids, parents = encode_tree([0] * row_count, range(-1, row_count - 1))
+        converted_request = CompleteRequest(
+            goal=Goal.TOKEN,
+            front_id=b"",
+            token_ids=token_ids,
+            parents=parents,
+            prompt_index=row_count - 1,
+            **msgspec.structs.asdict(request),
+        )
+        reply = await self.complete_tree(caller, converted_request)
+        assert isinstance(reply, Candidates), "the request has all rows"
+        token_id = reply.candidates[0].token_ids[-1]
+        return Prediction(
+            token_id=token_id, version=reply.version, weights=reply.weights, is_pinned=reply.is_pinned
+        )
 
 
-def convert_prediction(request: PredictRequest, hidden_size: int) -> CompleteRequest:
-    """Return the equivalent of a valid request of a device before 0.4.0. It has no token ids to cache by."""
-    row_count = len(request.activations) // (2 * hidden_size)
-    token_ids, parents = encode_tree([0] * row_count, range(-1, row_count - 1))
-    return CompleteRequest(
-        job_id=request.job_id,
-        goal=Goal.TOKEN,
-        front_id=b"",
-        token_ids=token_ids,
-        parents=parents,
-        prompt_index=row_count - 1,
-        activations=request.activations,
-        weights=request.weights,
-    )
+@contextlib.contextmanager
+def _reject_invalid_payload() -> Iterator[None]:
+    try:
+        yield
+    except InvalidInputError as error:
+        raise build_rejection(RejectionCause.INVALID_PAYLOAD, str(error)) from error
 
 
 def decode_tree(request: CompleteRequest, settings: JobSettings) -> TokenTree:
