@@ -314,6 +314,10 @@ class PoolRecord(msgspec.Struct, frozen=True, kw_only=True):
                 "run `splittune recover-metadata`"
             )
 
+    def has_all_copies(self, version: int) -> bool:
+        """Return whether version is known to have been synced by a quorum."""
+        return version + (self.lacks_copies is True) <= self.version
+
     def has_holder(self, member_id: str) -> bool:
         return any(holder.member_id == member_id for holder in self.holders)
 

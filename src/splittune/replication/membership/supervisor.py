@@ -79,6 +79,7 @@ class Supervisor:
         )
 
     def describe_unmet_policy(self) -> str:
+        """Return why the pool has too few servers or zones to ack, or an empty string."""
         return describe_unmet_policy(self._context) if self._is_eligible() else ""
 
     def decide_change(self) -> MembershipChange | None:
