@@ -29,6 +29,8 @@ import numpy as np
 from benchmarks.support.lossy_link import REMOTE_HOST, open_lossy_link
 from splittune.common.secrets import SecretsDirectory
 from splittune.device import Device, FrontRuntime
+from splittune.device.completion.front_rows import FrontRows, TokenPath
+from splittune.device.replay.front import Front
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.emulation.pool.processes import ProcessGroup, pin_to_cores
 from splittune.job.settings import JobDirectory
@@ -37,6 +39,22 @@ from splittune.notes.reader import read_notes
 _START_SECONDS = 15.0  # For the devices and the fleet to load.
 _WARMUP_SECONDS = 8.0
 _NOTE_SHARE_COUNT = 32
+_REUSED_WORD_COUNT = 100  # Of each process. The server still computes each of them again.
+
+
+def reuse_front_rows(front_seconds: float) -> None:
+    """Make the devices of this process, whose fronts are equal, sleep instead of computing a row again."""
+    compute_rows, known_rows = FrontRows._compute_rows, {}
+
+    def compute_unknown_rows(self: FrontRows, front: Front, paths: list[TokenPath]) -> None:
+        if all(path in known_rows for path in paths):
+            self._rows = {path: known_rows[path] for path in paths}
+            time.sleep(front_seconds)
+        else:
+            compute_rows(self, front, paths)
+            known_rows.update(self._rows)
+
+    FrontRows._compute_rows = compute_unknown_rows  # type: ignore[method-assign]
 
 
 def run_typists(
@@ -53,6 +71,9 @@ def run_typists(
         for position, word in enumerate(text.split())
         if len(word) > 3
     ]
+    if arguments.front_seconds is not None:
+        reuse_front_rows(arguments.front_seconds)
+        words = rng.sample(words, _REUSED_WORD_COUNT)
     runtime, idle_devices = FrontRuntime(job.bundle_directory), queue.SimpleQueue[Device]()
 
     def type_word(due_time: float, text: str, word: str) -> tuple[float, bool, bool]:
@@ -64,7 +85,7 @@ def run_typists(
     with ExitStack() as stack:
         for number in range(index * arguments.devices, (index + 1) * arguments.devices):
             credential = SecretsDirectory(job.secrets_directory).issue_credential(f"typist-{number}")
-            notes = train[number % _NOTE_SHARE_COUNT :: _NOTE_SHARE_COUNT][: arguments.own_notes]
+            notes = train[index::_NOTE_SHARE_COUNT][: arguments.own_notes]
             device = stack.enter_context(
                 Device(url, credential, directory / credential.id, notes, runtime=runtime)
             )
@@ -149,6 +170,11 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4, help="of typists")
     parser.add_argument("--devices", type=int, default=12, help="in each process")
     parser.add_argument("--own-notes", type=int, default=300, help="of each device")
+    parser.add_argument(
+        "--front-seconds",
+        type=float,
+        help="for few load cores: repeat words, and sleep this long for a known tree",
+    )
     parser.add_argument("--seconds", type=float, default=30.0, help="measured time of each stage")
     arguments = parser.parse_args()
 

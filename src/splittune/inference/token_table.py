@@ -13,7 +13,7 @@ _SENTENCEPIECE_SPACE = "\u2581"
 # A byte-level tokenizer spells these bytes as themselves, and the others as the characters from U+0100 on.
 _PRINTABLE_BYTES = [*range(0x21, 0x7F), *range(0xA1, 0xAD), *range(0xAE, 0x100)]
 _OTHER_BYTES = dict(enumerate(sorted(set(range(0x100)).difference(_PRINTABLE_BYTES)), 0x100))
-_WORD_GROUP, _SPACE_GROUP, _TEXTLESS_GROUP = range(3)
+_WORD_GROUP, _SPACE_GROUP, _TEXTLESS_GROUP = b"0", b"1", b"2"
 
 
 class TokenQuery(NamedTuple):
@@ -35,11 +35,13 @@ class TokenTable:
     def __init__(self, texts: Sequence[bytes]) -> None:
         """texts has an element for each logit. That of a special or unused token is empty."""
         self.texts = texts
-        self._token_ids = sorted(range(len(texts)), key=self._get_token_key)
+        keys = list(map(_get_key, texts))
+        self._token_ids = sorted(range(len(texts)), key=keys.__getitem__)
+        self._keys = sorted(keys)
         self.order = np.array(self._token_ids, np.int64)
         self.any_token = TokenQuery(0, len(texts))
-        self.word_continuation = TokenQuery(0, self._find_index((_SPACE_GROUP, b"")))
-        self._any_text = TokenQuery(0, self._find_index((_TEXTLESS_GROUP, b"")))
+        self.word_continuation = TokenQuery(0, bisect.bisect_left(self._keys, _SPACE_GROUP))
+        self._any_text = TokenQuery(0, bisect.bisect_left(self._keys, _TEXTLESS_GROUP))
 
     @classmethod
     def from_tokenizer(cls, definition_json: str | bytes, vocabulary_size: int) -> Self:
@@ -65,21 +67,12 @@ class TokenTable:
         """Return the range of the tokens that start with prefix, and the tokens that it starts with."""
         if not prefix:
             return self._any_text
-        group, _ = key = _get_key(prefix)
-        token_ids = []
-        for length in range(1, len(prefix)):
-            index = self._find_index((group, prefix[:length]))
-            stop = self._find_index((group, prefix[:length] + b"\0"))
-            token_ids += self._token_ids[index:stop]  # A byte token can have the text of another token.
-        stop = self._find_index((group, prefix + b"\xff\xff"))  # No UTF-8 text has this byte.
-        return TokenQuery(self._find_index(key), stop, tuple(token_ids))
-
-    def _get_token_key(self, token_id: int) -> tuple[int, bytes]:
-        return _get_key(self.texts[token_id])
-
-    def _find_index(self, key: tuple[int, bytes]) -> int:
-        return bisect.bisect_left(self._token_ids, key, key=self._get_token_key)
+        key, keys, token_ids = _get_key(prefix), self._keys, []
+        for end in range(2, len(key)):  # A byte token can have the text of another token.
+            token_ids += self._token_ids[bisect.bisect_left(keys, key[:end]) : bisect.bisect(keys, key[:end])]
+        stop = bisect.bisect(keys, key + b"\xff\xff")  # No UTF-8 text has this byte.
+        return TokenQuery(bisect.bisect_left(keys, key), stop, tuple(token_ids))
 
 
-def _get_key(text: bytes) -> tuple[int, bytes]:
-    return (_SPACE_GROUP if text[:1].isspace() else _WORD_GROUP) if text else _TEXTLESS_GROUP, text
+def _get_key(text: bytes) -> bytes:
+    return ((_SPACE_GROUP if text[:1].isspace() else _WORD_GROUP) if text else _TEXTLESS_GROUP) + text

@@ -98,7 +98,10 @@ class WordSearch:
                 typed_probability += probability * selection.range_probability
             else:
                 words[self._get_rest(text)] += probability * max(0.0, 1 - selection.range_probability)
-            for token_id, token_probability in selection.tokens:
+            negligible_probability = typed_probability * MIN_PROBABILITIES[0] / 10 / probability
+            for rank, (token_id, token_probability) in enumerate(selection.tokens):
+                if rank and token_probability < negligible_probability:
+                    continue
                 branch = Branch(probability * token_probability, index, token_id)
                 child_text = text + self.table.texts[token_id]
                 if self._goal is not Goal.WORDS and len(child_text) >= len(self._typed):

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from splittune.common.secrets import SecretsDirectory
 from splittune.engine.trainer import EngineTrainer, load_engine
-from splittune.engine.workers import lower_thread_priority
 from splittune.inference.token_table import TokenTable
 from splittune.job.bundle import TOKENIZER_FILE_NAME
 from splittune.job.server_cost import estimate_server_cost
@@ -96,8 +95,8 @@ async def open_services(
         stack.callback(trainer.close)
         peers = PeerClient(secrets, network.get_client_context)
         stack.push_async_callback(peers.close)
-        # Above the compute threads' priority, a completion would stall one of them (journal/0230).
-        executor = stack.enter_context(ThreadPoolExecutor(1, "complete", lower_thread_priority))
+        # At the compute threads' low priority, it would get half of a core under load (journal/1803).
+        executor = stack.enter_context(ThreadPoolExecutor(1, "complete"))
         await asyncio.to_thread(trainer.engine.decoder.compile_kernel)
         tokenizer_path = config.job.bundle_directory / TOKENIZER_FILE_NAME
         table = TokenTable.from_tokenizer(tokenizer_path.read_bytes(), settings.architecture.vocabulary_size)

@@ -90,13 +90,13 @@ def test_waiting_requests_share_batches_and_the_excess_is_refused_at_once(harnes
     async def run_requests():
         tasks = [
             await harness.start_blocked_batch(),
-            *(harness.start_request(key, 64) for key in range(1, 9)),
+            *(harness.start_request(key, 16) for key in range(1, 33)),
         ]
         with pytest.raises(RequestError, match="overloaded"):
-            await harness.start_request(9)
+            await harness.start_request(33)
         with pytest.raises(RequestError, match="rate_limited"):
             await harness.start_request(0)
-        tasks.append(harness.start_request(10, weights=WeightKind.AVERAGE, previous_version=3))
+        tasks.append(harness.start_request(34, weights=WeightKind.AVERAGE, previous_version=3))
         while harness.read_count < 2:
             await asyncio.sleep(0.001)
         await asyncio.sleep(0.01)
@@ -104,7 +104,7 @@ def test_waiting_requests_share_batches_and_the_excess_is_refused_at_once(harnes
         return await asyncio.gather(*tasks)
 
     assert all(isinstance(reply, Candidates) for reply in asyncio.run(run_requests()))
-    assert list(map(len, harness.batches)) == [1, 4, 4, 1]
+    assert list(map(len, harness.batches)) == [1, *[4] * 8, 1]
     assert harness.service.get_metrics().refusal_count == 2
 
 

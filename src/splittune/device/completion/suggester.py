@@ -27,7 +27,7 @@ from splittune.protocol.connection import ConnectionFailedError
 from splittune.protocol.messages import RefusalCause
 
 _MAX_LISTED_CHARACTER_COUNT = 500_000  # Of the newest notes. The list is built again at twice as many.
-_MAX_IMMEDIATE_RETRY_COUNT = 3
+_MAX_IMMEDIATE_RETRY_COUNT, _IMMEDIATE_RETRY_SECONDS = 3, 2.0
 _UPGRADE_POLL_SECONDS = 60.0
 
 
@@ -133,7 +133,7 @@ class Suggester:
 
     def _search_words(self, text: str, count: int, drafts: list[str]) -> Candidates:
         """Repeat a failure that needs no wait, such as that of one server among several."""
-        needs_check = False
+        needs_check, end_time = False, time.monotonic() + _IMMEDIATE_RETRY_SECONDS
         for retry_count in itertools.count():
             try:
                 runtime, state = self._prepare_front(needs_check)
@@ -145,7 +145,8 @@ class Suggester:
                     raise
                 needs_check = True
             except RetryableError as error:
-                if error.delay_seconds or retry_count >= _MAX_IMMEDIATE_RETRY_COUNT or self.is_closed:
+                is_exhausted = retry_count >= _MAX_IMMEDIATE_RETRY_COUNT or time.monotonic() > end_time
+                if error.delay_seconds or is_exhausted or self.is_closed:
                     raise
         raise AssertionError
 

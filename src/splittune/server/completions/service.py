@@ -28,11 +28,11 @@ from splittune.server.interface import RequestError, build_refusal, build_reject
 
 CORE_SHARE = 1 / 8  # Of the server's threads. The one thread of completions limits it to one core.
 _BURST_SECONDS = 20.0  # Of that share. New searches get the first half, so that admitted ones can end.
-_MAX_BATCH_ROW_COUNT = 256  # Unless it has one request.
+_MAX_BATCH_ROW_COUNT = 64  # Unless it has one request. More gain no speed, and delay the first tasks.
 _MAX_QUEUED_ROW_COUNT = 512  # For new searches. Twice as many for the others.
-_MAX_WAIT_ROUND_FRACTION = 0.15  # Of `pool.target_round_seconds`, which grows with the model.
-_READ_INTERVAL_SECONDS = 0.02  # Each linearizable read asks etcd and the other members.
-_RETRY_SECONDS = 1.0
+_MAX_WAIT_ROUND_FRACTION = 0.3  # Of `pool.target_round_seconds`, which grows with the model.
+_READ_INTERVAL_SECONDS = 0.01  # Each linearizable read asks etcd and the other members.
+_RETRY_SECONDS = 0.5
 _CONCURRENT_RETRY_SECONDS = 0.1
 
 
