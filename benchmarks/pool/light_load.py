@@ -53,13 +53,15 @@ def main() -> None:
     parser.add_argument("--job-directory", type=Path, required=True)
     parser.add_argument("--command", help="default: this checkout's splittune")
     parser.add_argument("--directory", type=Path, help="for the pool's data; must be on a disk")
-    parser.add_argument("--workload", action="append", choices=["paced", "closed-loop"])
+    parser.add_argument("--workload", action="append", choices=["paced", "sparse", "closed-loop"])
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--threads", type=int, default=2, help="of each server")
     parser.add_argument("--port", type=int, default=8470)
     arguments = parser.parse_args()
     workloads = {
         "paced": ["--load-generator", "--devices=73", "--rate=28", "--duration-seconds=40"],
+        # It is long enough for a snapshot.
+        "sparse": ["--load-generator", "--devices=13", "--rate=5", "--duration-seconds=120"],
         "closed-loop": ["--devices=32", "--steps=1500"],
     }
     for name in arguments.workload or workloads:
