@@ -18,7 +18,8 @@ Each row is one run on one core of a machine with a load average of 30 to 45.
 
 **Wrong guess:** that parallel processes were the remedy. They could have saved a third at most, and no CPU time.
 
-Whole runs of `splittune compile-kernels`, old and new at the same time on two cores, took 126 and 61 s.
+Whole runs of `splittune compile-kernels`, old and new at the same time on two cores, took 126, 113 and 120 s before, and **61, 60 and 58 s** now. The load average was 40 to 57.
+Peak memory fell from 615 to 519 MB.
 
 **Speed of the result.** One optimization instead of several could give slower code. Alternating runs of `benchmarks.engine.rate` suggested up to 9%, but their own spread was 40%.
 So two live engines, one of each build, took turns on one core for 30 rounds of each size, measured in CPU time. The table has the quartiles of the new build's time over the old one's.

@@ -26,6 +26,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1300 The main job at the default precision](1300-the-main-job-at-default-precision.md)
 - [1302 Limits of members and devices](1302-limits-of-members-and-devices.md)
 - [1433 Where the time goes, with int16 forward passes](1433-where-the-time-goes-with-int16.md)
+- [1842 The time of every command, and the writes of a sparse load](1842-the-time-of-every-command.md)
 
 ## Rounds and slow members
 

@@ -1,4 +1,4 @@
-"""The duration of each command and Python call, in one job's life on a local pool of three servers.
+"""The duration of each command and Python call, on a local pool of three servers.
 
 python -m benchmarks.operations.command_times --size small large --seed 7
 
