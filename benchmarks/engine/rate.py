@@ -27,6 +27,7 @@ from splittune.emulation.fleet.workload import sample_steps
 from splittune.engine.engine import Engine
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import RoundProgress
+from splittune.engine.scheduler import RoundControl
 from splittune.evaluation.roofline import count_flops_per_token, measure_gemm_rate
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import load_base_weights
@@ -50,7 +51,9 @@ def hold_gil(fraction: float, is_finished: threading.Event) -> None:
             pass
 
 
-def time_round(engine: Engine, payloads: Sequence[StepPayload]) -> dict[str, float]:
+def time_round(
+    engine: Engine, payloads: Sequence[StepPayload], deferred_fraction: float = 0.0
+) -> dict[str, float]:
     """Run one round with consecutive phases, and return their durations in seconds."""
     token_count = sum(payload.token_count for payload in payloads)
     progress = RoundProgress(
@@ -66,7 +69,7 @@ def time_round(engine: Engine, payloads: Sequence[StepPayload]) -> dict[str, flo
         return engine.reduce_tile(engine.store.version, index, [gradients.pop(index)], progress)
 
     times = [time.perf_counter()]
-    engine.compute_steps(payloads, store_gradient)
+    engine.compute_steps(payloads, store_gradient, RoundControl(deferred_fraction=deferred_fraction))
     times.append(time.perf_counter())
     updates = engine.workers.run_tasks(reduce_tile, range(len(engine.tiles)))
     times.append(time.perf_counter())
@@ -86,10 +89,10 @@ def measure_rounds(
     engine: Engine, payloads: Sequence[StepPayload], arguments: argparse.Namespace
 ) -> dict[str, float]:
     settings, is_finished = engine.settings, threading.Event()
-    time_round(engine, payloads)
+    time_round(engine, payloads, arguments.deferred_fraction)
     limits = [measure_gemm_rate(settings.precision, settings.thread_count, 0.5)]
     threading.Thread(target=hold_gil, args=(arguments.gil_fraction, is_finished), daemon=True).start()
-    rounds = [time_round(engine, payloads) for _ in range(arguments.rounds)]
+    rounds = [time_round(engine, payloads, arguments.deferred_fraction) for _ in range(arguments.rounds)]
     is_finished.set()
     limits.append(measure_gemm_rate(settings.precision, settings.thread_count, 0.5))
 
@@ -117,6 +120,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--precision", choices=["auto", "float32"], default="auto")
     parser.add_argument("--gil-fraction", type=float, default=0.0, help="emulated load of the event loop")
+    parser.add_argument("--deferred-fraction", type=float, default=0.0, help="of the minus passes")
     arguments = parser.parse_args()
 
     job = JobDirectory(arguments.job_directory)

@@ -275,7 +275,7 @@ def classify_state(rounds: dict[RoundKey, set[str]]) -> str:
             kind = "remaining" if "first_update_staged" in parent else "first"
             return f"Computation: the parent's {kind} updates"
         if "first_gradient_emitted" in rounds[epoch, version]:
-            return "Computation: other threads, in the weight gradients"
+            return "Computation: other threads, in the weight gradients and deferred passes"
         return "Computation: other threads, in the passes"
     if not rounds or "plan" in (events := rounds[max(rounds)]):
         return "No computation: the next round (steps, the minimum period, or the limit on open rounds)"

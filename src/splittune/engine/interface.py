@@ -99,6 +99,9 @@ class ComputeReport:
     # The caller lets the call compute up to this many leading steps at the previous version. It does so only
     # if the last call was at that version, and for at most a third of the tokens.
     max_stale_step_count: int = 0
+    # Of the other steps, this share gets its minus pass only after the gradients, which then leave earlier.
+    # That costs CPU time, and changes no result.
+    deferred_fraction: float = 0.0
     busy_seconds: float = 0.0  # Spent in this call's tasks. Both times are valid once it has ended.
     wait_seconds: float = 0.0  # Spent waiting for staged tiles or for other threads, with nothing to do.
     thread_seconds: dict[str, float] = field(default_factory=dict)  # By activity, summed over the threads.

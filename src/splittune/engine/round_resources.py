@@ -60,7 +60,9 @@ class RoundResources:
                     self._condition.wait(CANCELLATION_POLL_SECONDS)
             finally:
                 self._waiting_versions.remove(version)
-            lease = self._weights_owner = RoundLease(next(self._lease_numbers), self._free_memories.pop())
+            reader_number = max((other.number for other in self._leases if other.blocks_repacking), default=0)
+            lease = RoundLease(next(self._lease_numbers), self._free_memories.pop(), reader_number)
+            self._weights_owner = lease
             self._leases.append(lease)
             self._publish_oldest_lease()
         try:
@@ -98,4 +100,7 @@ class RoundResources:
 class RoundLease:
     number: int
     private_memory: PrivateMemory
+    last_reader_number: int  # Of an earlier lease that blocks the repacking, or 0.
+    # Its round defers minus passes, which read the packed weights after their release, or uses their memory.
+    blocks_repacking: bool = False
     shared_memory: npt.NDArray[np.uint8] | None = None  # Keeps it alive if a later round replaces it.

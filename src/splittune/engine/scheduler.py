@@ -21,7 +21,8 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_buffers import GradientBuffers
 from splittune.engine.interface import StepFeed
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
+from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena, round_up
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
 from splittune.engine.kernels.program import shared_products, task_graph, task_queue
@@ -42,6 +43,8 @@ from splittune.protocol.messages import StepPayload
 _MAX_SQUARED_NORM = 2.0**100
 _MAX_FED_TOKEN_COUNT = 1 << 17  # A round with an open feed reserves addresses for this many.
 _FED_MEMORY_FRACTION = 0.8  # Of the shared memory. The rest covers the padding of the microbatches.
+# The last part of the shared memory serves deferred minus passes, if it suffices for this many tokens.
+_DEFERRED_MEMORY_FRACTION, _MIN_DEFERRED_TOKEN_COUNT = 0.25, 4096
 
 
 @dataclass
@@ -54,6 +57,7 @@ class RoundControl:
     truncation_flag: Int64Array = field(default_factory=lambda: np.zeros(1, np.int64))
     report_dropped_steps: Callable[[int], object] = lambda step_count: None  # Called before any gradient.
     max_stale_step_count: int = 0  # See `ComputeReport`.
+    deferred_fraction: float = 0.0  # Likewise.
     stale_step_count: int = 0  # The result.
     # By activity (see `task_queue.REPACKING`), summed over the threads.
     nanoseconds: Int64Array = field(default_factory=lambda: np.zeros(task_queue.ACTIVITY_COUNT, np.int64))
@@ -75,6 +79,12 @@ class RoundScheduler:
         self._scratch, self._scratch_bytes = ThreadArena(), 0
         self._gradient_buffers = GradientBuffers([tile.shape for tile in tiles], settings.gradient_encoding)
         self._resources = RoundResources(settings.max_activation_bytes, store.events)
+        self._deferred_bytes = round_up(int(_DEFERRED_MEMORY_FRACTION * self._resources.shared_bytes), 4096)
+        if not 0 < _MIN_DEFERRED_TOKEN_COUNT * self._trace.deferred_bytes_per_row <= self._deferred_bytes:
+            self._deferred_bytes = 0
+        self._saved_bytes = (
+            (self._resources.shared_bytes - self._deferred_bytes) // VECTOR_BYTES * VECTOR_BYTES
+        )
 
     @property
     def max_gradient_sizes(self) -> npt.NDArray[np.float64]:
@@ -89,9 +99,7 @@ class RoundScheduler:
     @property
     def fed_token_counts(self) -> range:
         """See `Trainer.fed_token_counts`."""
-        row_count = (
-            int(_FED_MEMORY_FRACTION * self._resources.shared_bytes) // self._trace.saved_bytes_per_row
-        )
+        row_count = int(_FED_MEMORY_FRACTION * self._saved_bytes) // self._trace.saved_bytes_per_row
         return range(MIN_FED_TOKEN_COUNT, min(_MAX_FED_TOKEN_COUNT, row_count, self.max_chunk_token_count))
 
     def close(self) -> None:
@@ -194,6 +202,7 @@ class RoundScheduler:
             token_starts=np.zeros(count + 1, np.int64),
             note_starts=np.zeros(count + 1, np.int64),
             saved_addresses=np.zeros(count + 1, np.int64),
+            deferred_addresses=np.zeros(count, np.int64),
             vector_gradients=Matrix(vector_address, row_bytes, all_count, vector_size, ElementType.FLOAT32),
             offers=shared_products.create_offers(count),
             first_index=indexes.start,
@@ -202,7 +211,7 @@ class RoundScheduler:
         )
 
     def _publish_microbatches(
-        self, steps: RoundSteps, chunk: Chunk, queue: TaskQueue, lease: RoundLease
+        self, steps: RoundSteps, chunk: Chunk, queue: TaskQueue, lease: RoundLease, deferred_fraction: float
     ) -> None:
         """Give the threads the microbatches of chunk that no later step can change."""
         count = min(steps.ready_count - chunk.first_index, len(queue.next_stages))
@@ -210,20 +219,31 @@ class RoundScheduler:
         chunk.token_starts[: count + 1] = steps.partition.token_starts[boundaries]
         chunk.note_starts[: count + 1] = steps.partition.note_starts[boundaries]
         token_counts, row_bytes = np.diff(chunk.token_starts[: count + 1]), self._trace.saved_bytes_per_row
-        offsets = np.cumsum([0, *map(get_row_capacity, token_counts.tolist())]) * row_bytes
+        row_counts = np.array(list(map(get_row_capacity, token_counts.tolist())), np.int64)
+        offsets = np.append(0, row_counts.cumsum()) * row_bytes
         # With several chunks, every task waits for the shared memory, because it holds the accumulators.
         private_bytes = self._resources.private_bytes
         private_count = 0 if chunk.accumulators else int(np.searchsorted(offsets, private_bytes, "right")) - 1
         private_address = lease.private_memory.saved_activations.reserve_bytes(private_bytes)
         row_count = steps.max_fed_token_count + len(queue.next_stages) * get_row_capacity(1)
         shared_bytes = row_count * row_bytes if steps.max_fed_token_count else int(offsets[-1])
-        shared_address = self._resources.reserve_shared_bytes(lease, shared_bytes) - offsets[private_count]
+        shared_address = self._resources.reserve_shared_bytes(lease, shared_bytes)
+        if not chunk.accumulators and shared_bytes <= self._saved_bytes:
+            # Stale microbatches precede the repacking, so their minus passes cannot wait.
+            fresh_numbers = np.maximum(np.arange(count + 1) - steps.stale_count, 0)
+            sizes = np.diff(np.ceil(deferred_fraction * fresh_numbers)).astype(np.int64) * row_counts
+            lease.blocks_repacking = self._defer_microbatches(
+                chunk, queue, sizes, shared_address + self._saved_bytes
+            )
+        else:
+            lease.blocks_repacking = self._deferred_bytes > 0
+        shared_address -= offsets[private_count]
         is_private = np.arange(len(offsets)) < private_count
         chunk.saved_addresses[: count + 1] = offsets + np.where(is_private, private_address, shared_address)
         if steps.is_closed:  # A round with several chunks drops no microbatch.
             queue.is_valid_count[count if chunk.accumulators else steps.list_valid_counts()] = True
         scratch_bytes = task_graph.get_scratch_size(
-            self._trace.code,
+            self._trace.deferring_code,
             int(token_counts.max(initial=1)),
             int(steps.tokens.note_lengths.max()) + 1,  # With a shared start token.
         )
@@ -237,6 +257,17 @@ class RoundScheduler:
             steps.is_closed,
         )
         task_queue.publish_microbatches(queue, np.array(publication, np.int64))
+
+    def _defer_microbatches(
+        self, chunk: Chunk, queue: TaskQueue, row_counts: Int64Array, address: int
+    ) -> bool:
+        """Defer the minus passes with nonzero row_counts while the memory lasts. Return whether any is."""
+        trace, sizes = self._trace, row_counts * self._trace.deferred_bytes_per_row
+        is_deferred = (sizes > 0) & (sizes.cumsum() < self._deferred_bytes)
+        indexes = np.flatnonzero(is_deferred & (chunk.deferred_addresses[: len(sizes)] == 0))  # Unpublished.
+        chunk.deferred_addresses[indexes] = address + (sizes.cumsum() - sizes)[indexes]
+        queue.deferred_counts[indexes] = len(trace.deferring_code.stage_starts) - len(trace.code.stage_starts)
+        return bool(is_deferred.any())
 
     def _run_chunk(
         self,
@@ -263,7 +294,7 @@ class RoundScheduler:
                     size_bytes = task_queue.get_published_scratch_bytes(queue)
                     scratch = self._scratch.reserve_bytes(size_bytes)
                     is_finished = task_graph.run_tasks(
-                        code,
+                        (code, self._trace.deferring_code),
                         tiles,
                         inputs,
                         steps.storage,
@@ -291,11 +322,12 @@ class RoundScheduler:
                 pipe=pipe.write_descriptor if chunk.is_last else -1,
                 lease_number=lease.number,
                 oldest_lease_number=self._resources.oldest_lease_number,
+                last_reader_number=lease.last_reader_number,
                 truncation_flag=control.truncation_flag,
             )
             control.feed.notify = pipe.wake_reader
             steps.read_feed()
-            self._publish_microbatches(steps, chunk, queue, lease)
+            self._publish_microbatches(steps, chunk, queue, lease, control.deferred_fraction)
             for _ in range(self._settings.thread_count):
                 calls.append(self._threads.submit(run_thread))
                 pipe.writer_count += 1
@@ -305,7 +337,7 @@ class RoundScheduler:
                 if steps.stale_weights and task_queue.has_finished_stale_microbatches(queue):
                     steps.stale_weights.close()
                 if steps.read_feed():
-                    self._publish_microbatches(steps, chunk, queue, lease)
+                    self._publish_microbatches(steps, chunk, queue, lease, control.deferred_fraction)
         finally:
             self._store.events.publish_value(progress.stop_flag.ctypes.data, 1)
             pipe.close()

@@ -26,7 +26,7 @@ from splittune.protocol.messages import StepPayload
 Result = TypeVar("Result")
 
 _MAX_CONCURRENT_CALL_COUNT = 4
-_ACTIVITY_NAMES = "repacking", "stages", "gradients", "waiting"  # Of `RoundControl.nanoseconds`.
+_ACTIVITY_NAMES = "repacking", "stages", "gradients", "deferred", "waiting"  # Of `RoundControl.nanoseconds`.
 
 
 class _Access(Flag):
@@ -98,6 +98,7 @@ class EngineTrainer:
             feed=report.feed,
             truncation_flag=report.truncation_flag,
             max_stale_step_count=report.max_stale_step_count,
+            deferred_fraction=report.deferred_fraction,
             report_dropped_steps=lambda count: loop.call_soon_threadsafe(
                 report.set_dropped_step_count, count
             ),

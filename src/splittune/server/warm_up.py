@@ -26,7 +26,7 @@ async def warm_up_trainer(trainer: Trainer, settings: JobSettings, capacity: Cap
     payload = _build_payload(settings)
 
     async def compute_round(step_count: int) -> float:
-        report = ComputeReport()
+        report = ComputeReport(deferred_fraction=1.0)
         await trainer.compute_steps(0, [payload] * step_count, lambda tile_index, gradient: None, report)
         return report.busy_seconds
 

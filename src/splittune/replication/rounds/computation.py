@@ -34,6 +34,7 @@ class Computation:
         timeline: RoundTimeline,
         *,
         is_open: bool = False,
+        deferred_fraction: float = 0.0,
     ) -> None:
         """Leading steps may be scored at the version before scored_version. If is_open, `close` follows."""
         self.scored_version = scored_version
@@ -42,7 +43,9 @@ class Computation:
         self._max_stale_token_count = max_stale_token_count
         stale_count = self._select_stale_steps(steps)
         self._feed = StepFeed(is_closed=not is_open, is_stale_count_final=stale_count < len(steps))
-        self.report = ComputeReport(feed=self._feed, max_stale_step_count=stale_count)
+        self.report = ComputeReport(
+            feed=self._feed, max_stale_step_count=stale_count, deferred_fraction=deferred_fraction
+        )
         tile_count = self._tile_count = len(trainer.tile_sizes)
         gradients = self._gradients = list[tuple[int, Buffer]]()
         has_new_gradient = self._has_new_gradient = asyncio.Event()

@@ -25,6 +25,7 @@ _BUSY_ROUNDS = 0.5
 _CAUGHT_UP_ROUNDS = 0.25
 _BATCH_INTERVAL_ROUNDS = 0.07  # Of target_round_seconds.
 _POLLS_PER_BATCH = 5
+_DEFERRED_FRACTION = 1.0
 
 
 class StepProposer:
@@ -194,6 +195,7 @@ class StepProposer:
                 max_stale_token_count,
                 self._channel.timeline,
                 is_open=is_open,
+                deferred_fraction=_DEFERRED_FRACTION * (len(self._channel.ranks) > 1),
             )
 
     async def _finish_steps(self) -> int:

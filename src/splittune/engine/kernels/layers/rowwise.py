@@ -9,6 +9,7 @@ from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
     get_address,
+    load_vector,
     load_wide,
     load_wide_converted,
     prefetch_wide,
@@ -17,8 +18,9 @@ from splittune.engine.kernels.codegen.matrices import (
     store_converted,
     store_vector,
 )
-from splittune.engine.kernels.codegen.memory import load_scalar
+from splittune.engine.kernels.codegen.memory import load_scalar, store_nontemporal
 from splittune.engine.kernels.codegen.vectors import (
+    LANE_COUNT,
     WIDE_LANE_COUNT,
     Vector,
     broadcast_wide,
@@ -48,6 +50,14 @@ _TAIL_SERIES = tuple(
 _TAIL_DERIVATIVE_SERIES = tuple((-16 * np.polyder(_TAIL_SERIES)).tolist())
 _MAX_TAIL_ARGUMENT = 9.0  # Keeps products of the tail normal.
 _MIN_ROW_FACTOR = 1e-10  # Keeps a row of zeros finite.
+
+
+@compile_kernel
+def stream_rows(source: Matrix, target: Matrix) -> None:
+    """Copy padded float32 rows past the caches; see `store_nontemporal`."""
+    for row in range(source.row_count):
+        for column in range(0, source.column_count, LANE_COUNT):
+            store_nontemporal(get_address(target, row, column), load_vector(source, row, column))
 
 
 @compile_kernel

@@ -34,8 +34,7 @@ class AdapterTrace(Trace):
         outputs.product = self._stages[-1][-1]
         operands = reduced_plus, outputs.plus, outputs.plus, reduced_difference, outputs.minus, outputs.minus
         self._emit_instruction(Opcode.MULTIPLY, up, ABSENT, *operands)
-        if not name.endswith("_output"):  # The residual stream keeps the difference; see `Value`.
-            self._emit_instruction(Opcode.ADD, outputs.plus, outputs.minus)
+        self._complete_minus_outputs(name, outputs)
         self._stage_weight_count += inputs.plus.width * frozen.width
 
         def emit_backward() -> None:

@@ -58,7 +58,9 @@ class _Allocator:
 
 
 def assign_memory(
-    stages: Sequence[Sequence[Instruction]], gradient_operands: set[Operand]
+    stages: Sequence[Sequence[Instruction]],
+    gradient_operands: set[Operand],
+    saved_region: Region = Region.SAVED,
 ) -> dict[Region, int]:
     """Locate each operand that has no region, and return the regions' sizes in bytes per row.
 
@@ -75,7 +77,7 @@ def assign_memory(
             if first_stages.setdefault(operand, stage_index) != stage_index:
                 saved_operands.add(operand)
 
-    allocators, follows_barrier = {Region.SCRATCH: _Allocator(), Region.SAVED: _Allocator()}, False
+    allocators, follows_barrier = {Region.SCRATCH: _Allocator(), saved_region: _Allocator()}, False
     for index, (_, instruction) in enumerate(instructions):
         # Instructions on parts of the rows are interleaved, so none may reuse memory that another reads.
         is_barrier = instruction.opcode >= Opcode.MULTIPLY
@@ -89,7 +91,7 @@ def assign_memory(
         follows_barrier = is_barrier
         for operand in instruction.operands:
             if operand.region is None:
-                operand.region = Region.SAVED if operand in saved_operands else Region.SCRATCH
+                operand.region = saved_region if operand in saved_operands else Region.SCRATCH
                 operand.row_stride = get_row_stride(operand.width, operand.element_type)
                 allocators[operand.region].allocate_range(operand)
     return {region: allocator.size for region, allocator in allocators.items()}

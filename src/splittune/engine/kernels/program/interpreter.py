@@ -16,6 +16,7 @@ from splittune.engine.kernels.codegen.matrices import (
     combine_rows,
     copy_matrix,
 )
+from splittune.engine.kernels.codegen.memory import fence_stores
 from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
 from splittune.engine.kernels.products import dispatch
 from splittune.engine.kernels.products.layouts import PassOperands, get_row_capacity
@@ -39,6 +40,7 @@ class Opcode(IntEnum):
     ADD = auto()  # source, totals
     SUM = auto()  # two terms, their sum
     ROUND = auto()  # source, [subtrahend], [factors], the result in the type of a product
+    SAVE = auto()  # source, its copy in Region.DEFERRED
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
     GATHER = auto()  # source, its float16 rows in Region.UNROUNDED
     ROW_NORMS = auto()  # source, the norm of each row
@@ -73,6 +75,7 @@ class Region(IntEnum):
     VECTOR_GRADIENTS = 3
     SAMPLES = 4  # Exists only during calibration.
     UNROUNDED = 5  # Belongs to a thread, and holds the inputs of one of `unrounded_products`.
+    DEFERRED = 6  # Belongs to a microbatch, and holds what its minus pass reads; see `deferral`.
 
 
 class Code(NamedTuple):
@@ -103,6 +106,7 @@ class Microbatch(NamedTuple):
     gradient_sizes: npt.NDArray[np.float64]  # [token_count, clip index], before clipping.
     labels: losses.Labels
     saved_address: int
+    deferred_address: int
     vector_gradients: Matrix
     offers: npt.NDArray[np.int64]  # The one row of `shared_products` that this microbatch owns.
     events: int  # The address of the threads' `EventCount`.
@@ -112,7 +116,7 @@ class Microbatch(NamedTuple):
 class _Rows(NamedTuple):
     """The rows of a microbatch on which an instruction works."""
 
-    region_addresses: tuple[int, int, int, int, int, int]
+    region_addresses: tuple[int, int, int, int, int, int, int]
     capacity: int
     start: int
     stop: int
@@ -179,6 +183,8 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         combine_rows(first, second, 1.0, third)
     elif opcode == Opcode.ROUND:
         dispatch.round_rows(first, second, third, fourth, workspace)
+    elif opcode == Opcode.SAVE:
+        rowwise.stream_rows(first, second)
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
@@ -260,8 +266,9 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
         microbatch.vector_gradients.address,
         code.samples_address[0],
         scratch + capacity * code.scratch_bytes_per_row,
+        microbatch.deferred_address,
     )
-    workspace = regions[-1] + capacity * code.unrounded_bytes_per_row
+    workspace = regions[Region.UNROUNDED.value] + capacity * code.unrounded_bytes_per_row
     if stage == 0:
         clear_matrix(microbatch.vector_gradients)
     start, stage_stop = code.stage_starts[stage], code.stage_starts[stage + 1]
@@ -282,3 +289,4 @@ def run_stage(code: Code, stage: int, microbatch: Microbatch, scratch: int) -> N
             )
             row = row_stop
         start = stop
+    fence_stores()

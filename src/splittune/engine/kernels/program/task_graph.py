@@ -81,6 +81,7 @@ class Chunk(NamedTuple):
     token_starts: Int64Array
     note_starts: Int64Array
     saved_addresses: Int64Array
+    deferred_addresses: Int64Array  # By microbatch; 0 unless it defers its minus pass.
     vector_gradients: Matrix  # One row for each microbatch of the round.
     offers: Int64Array  # One row of `shared_products` for each microbatch.
     first_index: int  # Of its first microbatch, within the round.
@@ -138,6 +139,7 @@ def _get_microbatch(
         tokens.gradient_sizes[start:stop],
         Labels(tokens.label_starts[start : stop + 1], tokens.label_order, tokens.labels, tokens.results),
         chunk.saved_addresses[index],
+        chunk.deferred_addresses[index],
         slice_rows(vectors, chunk.first_index + index, 1),
         chunk.offers[index : index + 1],
         events,
@@ -188,7 +190,7 @@ def _compute_gradient(
 
 @compile_entry_point
 def run_tasks(
-    code: Code,
+    codes: tuple[Code, Code],
     tiles: npt.NDArray[np.void],
     inputs: Inputs,
     tokens: Tokens,
@@ -202,6 +204,8 @@ def run_tasks(
     task: Int64Array,
 ) -> bool:
     """Run tasks until all have started. Return False if the next needs more than scratch_bytes.
+
+    codes has `Trace.code` and `Trace.deferring_code`.
 
     Threads call this together, each with its own scratch address, uninitialized operands [microbatch, 3] and
     task. That holds a result of `claim_task` between calls, and (WAITING, 0) at first.
@@ -222,10 +226,13 @@ def run_tasks(
             if not load_atomic(get_element_address(progress.stop_flag, 0)):  # Set before the event.
                 wait_for_event(queue.events, event_count)
         else:
-            if kind == task_queue.STAGES:
+            if kind in (task_queue.STAGES, task_queue.DEFERRED_STAGES):
+                code, stage = codes[int(chunk.deferred_addresses[index] != 0)], queue.next_stages[index]
+                if kind == task_queue.DEFERRED_STAGES:
+                    stage = len(code.stage_starts) - 1 - queue.deferred_counts[index]
                 weights = unrounded_products.UnpackedWeights(inputs.weights, outputs.pipe)
                 microbatch = _get_microbatch(tokens, chunk, index, queue.events, weights)
-                run_stage(code, queue.next_stages[index], microbatch, scratch)
+                run_stage(code, stage, microbatch, scratch)
             elif kind == task_queue.GRADIENTS:
                 kept_operands = operands[: task_queue.get_kept_count(queue)]
                 _compute_gradient(tiles[index], chunk, outputs, scratch, kept_operands)

@@ -10,6 +10,9 @@ truncation, which drops the microbatches that have hardly started (journal/0200,
 
 Leading microbatches may be stale: they run on the packed weights of the previous version, while the threads
 would otherwise wait for its updates. No tile is repacked until they have finished (journal/0243).
+
+The other microbatches may defer their minus pass, whose stages then have the lowest priority. They fill the
+first part of that wait, and the next round repacks no tile until they have finished (journal/1771).
 """
 
 from typing import NamedTuple
@@ -36,10 +39,10 @@ from splittune.engine.kernels.updates.weight_tiles import (
 Int64Array = npt.NDArray[np.int64]
 
 # The kinds of tasks. The first ACTIVITY_COUNT are also indexes of the threads' times.
-REPACKING, STAGES, GRADIENTS, WAITING, FINISHED = range(5)
+REPACKING, STAGES, GRADIENTS, DEFERRED_STAGES, WAITING, FINISHED = range(6)
 ACTIVITY_COUNT = FINISHED
-# Sent through the pipe like tile indexes: no task reads the weights any longer; the version is overwritten;
-# the number of kept microbatches is final.
+# Sent through the pipe like tile indexes: only deferred stages read the weights any longer; the version is
+# overwritten; the number of kept microbatches is final.
 WEIGHTS_RELEASED, VERSION_LOST, KEPT_COUNT_FINAL = -1, -2, -3
 
 
@@ -86,6 +89,7 @@ class TaskQueue(NamedTuple):
     pipe: int  # Receives the notifications, or is negative.
     lease_number: int
     oldest_lease_number: Int64Array
+    last_reader_number: int  # Of an earlier lease that reads the packed weights until it ends, or 0.
     truncation_flag: Int64Array  # The caller sets its one element.
     publication: Int64Array  # A `Publication`.
     is_valid_count: npt.NDArray[np.bool_]  # Whether a truncation may keep that many microbatches.
@@ -93,6 +97,7 @@ class TaskQueue(NamedTuple):
     is_claimed: npt.NDArray[np.bool_]  # [2, tile]: its repacking and its gradient.
     missing_tile_counts: Int64Array  # By stage: the tiles that it is the first to read, until repacked.
     next_stages: Int64Array  # By microbatch.
+    deferred_counts: Int64Array  # By microbatch: its remaining deferred stages. Set before its publication.
     is_running: npt.NDArray[np.bool_]  # By microbatch.
 
 
@@ -106,6 +111,7 @@ def create_queue(
     pipe: int,
     lease_number: int,
     oldest_lease_number: Int64Array,
+    last_reader_number: int,
     truncation_flag: Int64Array,
 ) -> TaskQueue:
     """tiles has the fields index, first_stage and last_stage."""
@@ -123,6 +129,7 @@ def create_queue(
         pipe=pipe,
         lease_number=lease_number,
         oldest_lease_number=oldest_lease_number,
+        last_reader_number=last_reader_number,
         truncation_flag=truncation_flag,
         publication=np.zeros(len(Publication._fields), np.int64),
         is_valid_count=np.zeros(max_microbatch_count + 1, np.bool_),
@@ -130,6 +137,7 @@ def create_queue(
         is_claimed=np.zeros((2, len(tiles)), np.bool_),
         missing_tile_counts=np.bincount(tiles["first_stage"], minlength=stage_count),
         next_stages=np.zeros(max_microbatch_count, np.int64),
+        deferred_counts=np.zeros(max_microbatch_count, np.int64),
         is_running=np.zeros(max_microbatch_count, np.bool_),
     )
 
@@ -188,6 +196,8 @@ def claim_task(queue: TaskQueue, weights: WeightTiles, version: int) -> tuple[in
     if index < 0:
         kind, index = GRADIENTS, _claim_gradient(queue)
     if index < 0:
+        kind, index = DEFERRED_STAGES, _claim_deferred_stage(queue)
+    if index < 0:  # The threads that run deferred stages also claim the remaining ones.
         kind = FINISHED if queue.state[0]["gradient_start"] == len(queue.tile_indexes) else WAITING
     unlock_mutex(mutex)
     return kind, index
@@ -199,6 +209,11 @@ def complete_task(queue: TaskQueue, kind: int, index: int) -> None:
         return
     state = queue.state[0]
     lock_mutex(get_element_address(queue.mutex, 0))
+    if kind == DEFERRED_STAGES:
+        queue.is_running[index] = False
+        queue.deferred_counts[index] -= 1
+        unlock_mutex(get_element_address(queue.mutex, 0))
+        return
     if kind == REPACKING:
         queue.missing_tile_counts[queue.first_stages[index]] -= 1
         state["unpacked_tile_count"] -= 1
@@ -255,7 +270,8 @@ def _claim_tile(queue: TaskQueue, row: int, index: int, start: int) -> int:
 @compile_inline
 def _claim_repacking(queue: TaskQueue, weights: WeightTiles, version: int) -> int:
     state = queue.state[0]
-    if has_finished_stale_microbatches(queue):
+    has_reader = load_atomic(get_element_address(queue.oldest_lease_number, 0)) <= queue.last_reader_number
+    if has_finished_stale_microbatches(queue) and not has_reader:
         for index in range(state["repacking_start"], len(queue.tile_indexes)):
             if not queue.is_claimed[0, index] and is_tile_available(
                 weights, version, queue.tile_indexes[index]
@@ -303,4 +319,13 @@ def _claim_gradient(queue: TaskQueue) -> int:
             if not queue.is_claimed[1, index] and queue.last_stages[index] < next_stage:
                 state["gradient_start"] = _claim_tile(queue, 1, index, state["gradient_start"])
                 return index
+    return -1
+
+
+@compile_inline
+def _claim_deferred_stage(queue: TaskQueue) -> int:
+    for index in range(queue.state[0]["finished_count"]):
+        if queue.deferred_counts[index] and not queue.is_running[index]:
+            queue.is_running[index] = True
+            return index
     return -1

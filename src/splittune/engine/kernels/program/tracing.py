@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from splittune.engine.kernels.layers.rowwise import ACTIVATION_CODES
 from splittune.engine.kernels.products.layouts import get_row_stride
 from splittune.engine.kernels.products.weight_panels import CENTERS_ROW, INPUT_FACTORS_ROW
 from splittune.engine.kernels.program import shared_products
+from splittune.engine.kernels.program.deferral import defer_minus_pass
 from splittune.engine.kernels.program.instructions import (
     ABSENT,
     Instruction,
@@ -53,6 +55,19 @@ def create_value(width: int) -> Value:
     return Value(Operand(width), Operand(width))
 
 
+def _encode_stages(stages: list[list[Instruction]]) -> dict[str, Any]:
+    """Return the fields of `Code` that depend on the instructions."""
+    instructions = list(itertools.chain(*stages))
+    opcodes = np.array([instruction.opcode for instruction in instructions], np.int64)
+    is_clip = opcodes == Opcode.CLIP
+    return {
+        "opcodes": opcodes,
+        "operands": np.array(list(map(encode_operands, instructions)), OPERAND_DTYPE),
+        "stage_starts": np.cumsum([0, *map(len, stages)]),
+        "clip_indexes": is_clip.cumsum() - is_clip,
+    }
+
+
 class Trace:
     """The code of both forward passes in lockstep, and of the plus pass's backward pass.
 
@@ -89,17 +104,11 @@ class Trace:
 
         pairs = ((item.output_gradients, item.inputs) for item in self.gradient_operands.values())
         bytes_per_row = assign_memory(self._stages, set(itertools.chain(*pairs)))
-        instructions = [instruction for stage in self._stages for instruction in stage]
         self.saved_bytes_per_row = bytes_per_row[Region.SAVED]
         self.vector_size = weights.vector_size
-        opcodes = np.array([instruction.opcode for instruction in instructions], np.int64)
-        is_clip = opcodes == Opcode.CLIP
         self.code = Code(
-            opcodes=opcodes,
-            operands=np.array([encode_operands(instruction) for instruction in instructions], OPERAND_DTYPE),
-            stage_starts=np.cumsum([0, *map(len, self._stages)]),
-            clip_indexes=is_clip.cumsum() - is_clip,
-            max_gradient_sizes=np.full(is_clip.sum(), np.inf),
+            **_encode_stages(self._stages),
+            max_gradient_sizes=np.full(len(self.is_clip_propagated), np.inf),
             samples_address=weights.calibration.samples_address,
             scratch_bytes_per_row=bytes_per_row[Region.SCRATCH],
             unrounded_bytes_per_row=self._unrounded_bytes_per_row,
@@ -109,6 +118,15 @@ class Trace:
             activation_code=ACTIVATION_CODES[self.architecture.activation_kind],
             norm_epsilon=float(self.architecture.norm_epsilon),
         )
+        # The same computation, with the minus pass in further stages. 0 bytes if there is no such code.
+        self.deferring_code, self.deferred_bytes_per_row = self.code, 0
+        if has_short_codes(weights.types.forward) and not weights.adapter_rank:
+            stages, sizes = defer_minus_pass(self._stages)
+            scratch_bytes = max(sizes[Region.SCRATCH], bytes_per_row[Region.SCRATCH])
+            self.deferring_code = self.code._replace(
+                **_encode_stages(stages), scratch_bytes_per_row=scratch_bytes
+            )
+            self.deferred_bytes_per_row = sizes[Region.DEFERRED]
 
     def apply_linear(self, name: str, inputs: Value) -> Value:
         weights, weight_name = self._weights, f"{name}.weight"
@@ -121,9 +139,10 @@ class Trace:
         gathered, input_norms = self._emit_gathering(inputs.plus), self._emit_input_norms(name, inputs.plus)
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
         outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
-        operands = plus, ABSENT, outputs.plus, difference, outputs.plus, outputs.minus
+        operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
         self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands, gathered)
         outputs.product = self._stages[-1][-1]
+        self._complete_minus_outputs(name, outputs)
         self._stage_weight_count += input_width * output_width
 
         def emit_backward() -> None:
@@ -234,6 +253,11 @@ class Trace:
         self._backward_steps.insert(-1, emit_backward)
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))
         return branch
+
+    def _complete_minus_outputs(self, name: str, outputs: Value) -> None:
+        """Turn a linear layer's difference into the minus pass, unless it joins the residual stream."""
+        if not name.endswith("_output"):
+            self._emit_instruction(Opcode.ADD, outputs.plus, outputs.minus)
 
     def _emit_linear_backward(
         self, name: str, gradients: Operand, input_gradients: Operand, input_norms: Operand
