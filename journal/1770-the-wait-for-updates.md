@@ -15,3 +15,8 @@ truncation on those members remove that, does pinning the compute threads help, 
 
 **Question, written before the run.** With a longer memory of the lead, which now also limits a slow member's intake, what rate is on time with a stale quarter, and with
 a stale half? That bounds the gain of any design that fills the wait. The variants take turns of 15 s on 24 servers, so that the capacity estimates can follow.
+
+## The third cluster
+
+**Question, written before the run.** A stale half costs too much accuracy, so the minus passes now fill the wait (1771). Which rate is on time on 24 servers with and without that, and
+how does the round's timeline change when no core is idle during the exchange?
