@@ -20,3 +20,8 @@ a stale half? That bounds the gain of any design that fills the wait. The varian
 
 **Question, written before the run.** A stale half costs too much accuracy, so the minus passes now fill the wait (1771). Which rate is on time on 24 servers with and without that, and
 how does the round's timeline change when no core is idle during the exchange?
+
+## The fourth cluster
+
+**Question, written before the run.** With deferred minus passes, most late steps are in the backlog of a few servers whose speed varies. Do shares that follow each server's slower rounds,
+and an earlier overflow, put them on time? The model of 1680 has no such hosts. The variants take turns of 20 s on 24 servers.

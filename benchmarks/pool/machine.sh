@@ -1,14 +1,15 @@
 #!/bin/bash
 # Runs one machine's part of a pool benchmark. Run each command on all machines at the same time.
 #
-#   machine.sh measure RELEASE                      print each server's CPU and its int8 instruction limit
+#   machine.sh measure RELEASE                      print each machine's CPU and its int8 instruction limit
 #   machine.sh start RELEASE POOL_NAME              stop the last pool, and start a new one
 #   machine.sh serve RELEASE POOL_NAME              start this machine's server again
 #   machine.sh load RELEASE RUN_NAME FLEET_OPTION...
 #   machine.sh verify RELEASE RUN_NAME              check this machine's shard of that run
 #
 # Machine i is called $HOST_PREFIX$i. The first three run etcd, the next $SERVER_COUNT a server each, and the next
-# $LOAD_COUNT a shard of the fleet each. $BUILD_DIRECTORY has `job`, `packages` (the dependencies), `tools` (etcd and
+# $LOAD_COUNT a shard of the fleet each, or else those of $LOAD_INDEXES.
+# $BUILD_DIRECTORY has `job`, `packages` (the dependencies), `tools` (etcd and
 # etcdctl) and a checkout for each RELEASE. The oldest release must have prepared the job, which has no pool.
 set -euo pipefail
 : "${MACHINE_INDEX:?}" "${HOST_PREFIX:?}" "${BUILD_DIRECTORY:?}" "${STATE_DIRECTORY:?}" "${RESULT_DIRECTORY:?}"
@@ -18,8 +19,13 @@ export PATH=$BUILD_DIRECTORY/tools:$PATH PYTHONPATH=$release/src:$release:$BUILD
 export PYTHONPYCACHEPREFIX=$STATE_DIRECTORY/bytecode ETCDCTL_ENDPOINTS=${HOST_PREFIX}0:2379
 ulimit -n "$(ulimit -Hn)"
 
-host=$HOST_PREFIX$MACHINE_INDEX job=$BUILD_DIRECTORY/job shard_index=$((MACHINE_INDEX - 3 - SERVER_COUNT))
-role=$([ "$MACHINE_INDEX" -lt 3 ] && echo etcd || { [ $shard_index -lt 0 ] && echo server || echo load; })
+host=$HOST_PREFIX$MACHINE_INDEX job=$BUILD_DIRECTORY/job role=unused
+load_indexes=(${LOAD_INDEXES:-$(seq $((3 + SERVER_COUNT)) $((2 + SERVER_COUNT + LOAD_COUNT)))})
+for index in "${!load_indexes[@]}"; do
+    [ "${load_indexes[index]}" != "$MACHINE_INDEX" ] || role=load shard_index=$index
+done
+[ "$MACHINE_INDEX" -ge $((3 + SERVER_COUNT)) ] || role=server
+[ "$MACHINE_INDEX" -ge 3 ] || role=etcd
 etcd_options=$(printf -- "--etcd=http://$HOST_PREFIX%s:2379 " 0 1 2)
 urls=$(printf -- "--url=https://$HOST_PREFIX%s:8443 " $(seq 3 $((2 + SERVER_COUNT))))
 
@@ -53,7 +59,7 @@ start_server() {
 }
 
 case $command-$role in
-measure-server)
+measure-server | measure-load)
     python3 -c "
 from concurrent.futures import ThreadPoolExecutor
 from splittune.engine.kernels.codegen.elements import ElementType
@@ -93,7 +99,7 @@ load-etcd)
 load-load)
     status=0
     python3 -m splittune fleet --job-directory "$job" $urls --output-directory "$STATE_DIRECTORY/$name" \
-        --shard-count "$LOAD_COUNT" --shard-index $shard_index --start-time "$(wait_for_value "run-$name")" \
+        --shard-count ${#load_indexes[@]} --shard-index $shard_index --start-time "$(wait_for_value "run-$name")" \
         --tcp-segment-bytes 1460 "${@:4}" >"$RESULT_DIRECTORY/$name.log" 2>&1 || status=$?
     etcdctl put "/benchmark/end-$name" 1 >/dev/null
     cp "$STATE_DIRECTORY/$name/report-$shard_index.json" "$RESULT_DIRECTORY/$name-report.json"

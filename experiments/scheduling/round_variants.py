@@ -26,7 +26,7 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
     from splittune.engine.kernels.program import task_queue
     from splittune.replication.exchange import channel
     from splittune.replication.rounds import computation, coordinator, proposer
-    from splittune.server.admission import load, scheduler
+    from splittune.server.admission import load, routing, scheduler
 
     create_queue = task_queue.create_queue
 
@@ -76,7 +76,8 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         "default": [],
         "fused": [(proposer, "_DEFERRED_FRACTION", 0.0)],
         "half_deferred": [(proposer, "_DEFERRED_FRACTION", 0.5)],
-        "large_take": [(scheduler, "_TAKEN_FRACTION", 1.8)],
+        "small_take": [(scheduler, "_TAKEN_FRACTION", 1.35)],
+        "early_overflow": [(routing, "_QUEUE_MARGIN_ROUNDS", 0.2)],
         "pinned": [(sys.modules[__name__], "_IS_PINNED", True)],
         "stale_third": set_stale_share(0.3, 3),
         "stale_half": set_stale_share(0.45, 2),

@@ -44,7 +44,7 @@ _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 _FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0911).
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
-_TAKEN_FRACTION = 1.35
+_TAKEN_FRACTION = 1.7
 # Of the queue's limit. Truncated steps can return to a full queue; a larger excess is refused.
 _MAX_QUEUE_FILL = 1.25
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.

@@ -324,8 +324,11 @@ def _claim_gradient(queue: TaskQueue) -> int:
 
 @compile_inline
 def _claim_deferred_stage(queue: TaskQueue) -> int:
+    """The microbatches advance together, since the commit waits for the last one."""
+    best_index, best_count = -1, 0
     for index in range(queue.state[0]["finished_count"]):
-        if queue.deferred_counts[index] and not queue.is_running[index]:
-            queue.is_running[index] = True
-            return index
-    return -1
+        if queue.deferred_counts[index] > best_count and not queue.is_running[index]:
+            best_index, best_count = index, queue.deferred_counts[index]
+    if best_index >= 0:
+        queue.is_running[best_index] = True
+    return best_index
