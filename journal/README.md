@@ -45,6 +45,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md). *Partly superseded by [1663](1663-handing-over-the-log.md).*
 - [0253 Writes at light load](0253-writes-at-light-load.md)
 - [1560 Streaming rounds](1560-streaming-rounds.md)
+- [1770 The wait for updates](1770-the-wait-for-updates.md)
+- [1771 Deferred minus passes](1771-deferred-minus-passes.md)
 - [1640 Taking bytes off the exchange's critical path](1640-the-exchange.md)
 - [1641 Relays for more members than tiles](1641-relays-for-more-members-than-tiles.md)
 - [1682 Demoting a member only for as long as that pays](1682-demotion-by-its-cost.md)

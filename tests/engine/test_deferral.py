@@ -59,8 +59,8 @@ def test_next_version_is_not_packed_under_deferred_passes():
 
 
 def test_microbatches_beyond_the_memory_are_not_deferred(monkeypatch):
-    monkeypatch.setattr(scheduler, "_MIN_DEFERRED_TOKEN_COUNT", 1)
-    monkeypatch.setattr(scheduler, "_DEFERRED_MEMORY_FRACTION", 0.001)
+    monkeypatch.setattr(scheduler, "MIN_DEFERRED_TOKEN_COUNT", 1)
+    monkeypatch.setattr(scheduler, "DEFERRED_MEMORY_FRACTION", 0.001)
     with open_engine() as engine:
         token_count = sum(payload.token_count for payload in PAYLOADS)
         assert (

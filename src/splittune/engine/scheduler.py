@@ -21,7 +21,7 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.gradient_buffers import GradientBuffers
 from splittune.engine.interface import StepFeed
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
-from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena, round_up
+from splittune.engine.kernels.codegen.matrices import Matrix, ThreadArena
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.layers.losses import PROJECTION
 from splittune.engine.kernels.products.layouts import get_row_capacity
@@ -37,14 +37,13 @@ from splittune.engine.tile_pipe import TilePipe
 from splittune.engine.tiles import VECTORS_NAME, Tile
 from splittune.engine.weight_store import ArrayHold, WeightStore
 from splittune.engine.workers import lower_thread_priority
+from splittune.job.server_cost import DEFERRED_MEMORY_FRACTION, MIN_DEFERRED_TOKEN_COUNT
 from splittune.protocol.messages import StepPayload
 
 # A larger gradient counts as non-finite, because the squared norm of the members' sum could overflow.
 _MAX_SQUARED_NORM = 2.0**100
 _MAX_FED_TOKEN_COUNT = 1 << 17  # A round with an open feed reserves addresses for this many.
 _FED_MEMORY_FRACTION = 0.8  # Of the shared memory. The rest covers the padding of the microbatches.
-# The last part of the shared memory serves deferred minus passes, if it suffices for this many tokens.
-_DEFERRED_MEMORY_FRACTION, _MIN_DEFERRED_TOKEN_COUNT = 0.25, 4096
 
 
 @dataclass
@@ -79,8 +78,8 @@ class RoundScheduler:
         self._scratch, self._scratch_bytes = ThreadArena(), 0
         self._gradient_buffers = GradientBuffers([tile.shape for tile in tiles], settings.gradient_encoding)
         self._resources = RoundResources(settings.max_activation_bytes, store.events)
-        self._deferred_bytes = round_up(int(_DEFERRED_MEMORY_FRACTION * self._resources.shared_bytes), 4096)
-        if not 0 < _MIN_DEFERRED_TOKEN_COUNT * self._trace.deferred_bytes_per_row <= self._deferred_bytes:
+        self._deferred_bytes = int(DEFERRED_MEMORY_FRACTION * self._resources.shared_bytes)
+        if not 0 < MIN_DEFERRED_TOKEN_COUNT * self._trace.deferred_bytes_per_row <= self._deferred_bytes:
             self._deferred_bytes = 0
         self._saved_bytes = (
             (self._resources.shared_bytes - self._deferred_bytes) // VECTOR_BYTES * VECTOR_BYTES

@@ -37,6 +37,9 @@ _DEFAULT_THREAD_COUNT = 8
 _ROUND_TOKEN_COUNT = 4096  # A fast server of a small model takes more.
 _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of a matrix.
 _ACTIVATION_PADDING = 1.2
+# The last part of the activations' memory serves deferred minus passes, if it suffices for this many tokens.
+DEFERRED_MEMORY_FRACTION, MIN_DEFERRED_TOKEN_COUNT = 0.25, 4096
+_DEFERRED_BYTES_PER_OUTPUT = 4  # For each token, and each output of a matrix.
 _UPLOAD_FRACTION = 0.05  # Of the activations: the uploads of the open rounds and of a full queue.
 _MICROBATCH_ROW_COUNT = 224  # With padding. A microbatch can exceed it by one step.
 _MIN_MICROBATCH_COUNT, _PADDING_ROW_COUNT = 8, 32  # These give the shorter microbatches of a short round.
@@ -132,8 +135,12 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
     head_weight_count = math.prod(trained_shapes.get("head.weight", [0]))
     round_token_count = min(max_activation_bytes // token_bytes, _ROUND_TOKEN_COUNT)
     row_count = min(_MICROBATCH_ROW_COUNT, round_token_count // _MIN_MICROBATCH_COUNT + _PADDING_ROW_COUNT)
+    deferred_bytes = _DEFERRED_BYTES_PER_OUTPUT * sum(shape[0] for shape in shapes if len(shape) == 2)
+    max_deferred_bytes = 0 if training.get_adapter_rank() else DEFERRED_MEMORY_FRACTION * max_activation_bytes
+    can_defer = MIN_DEFERRED_TOKEN_COUNT * deferred_bytes <= max_deferred_bytes
     memory_bytes = (
         fixed_bytes
+        + can_defer * min(max_deferred_bytes, _ROUND_TOKEN_COUNT * deferred_bytes)
         + _BASE_BYTES * (weight_count - head_weight_count)
         + _FLOAT32_BASE_BYTES * head_weight_count
         + _ACTIVATION_PADDING * min(max_activation_bytes, _ROUND_TOKEN_COUNT * token_bytes)

@@ -25,7 +25,7 @@ _BUSY_ROUNDS = 0.5
 _CAUGHT_UP_ROUNDS = 0.25
 _BATCH_INTERVAL_ROUNDS = 0.07  # Of target_round_seconds.
 _POLLS_PER_BATCH = 5
-_DEFERRED_FRACTION = 1.0
+_DEFERRED_FRACTION = 1.0  # Of the minus passes. A single server has no exchange to fill (journal/1771).
 
 
 class StepProposer:

@@ -133,9 +133,9 @@ def multiply_passes(
 ) -> None:
     """Set each pass's outputs to inputs @ weights + addend, and add the optional bias to those of plus.
 
-    The backward pass has no difference. The addend of difference may be the outputs of plus. Rows of bias and
-    outputs are padded to whole panels. An integer product computes only the range columns, which starts at a
-    panel, and skips plus if the address of its inputs is 0. A float32 product needs the whole range.
+    The backward pass has no difference. Rows of bias and outputs are padded to whole panels. An integer
+    product computes only the range columns, which starts at a panel, and skips plus if the address of its
+    inputs is 0. A float32 product needs the whole range.
     """
     if has_integer_codes(plus.inputs.element_type):
         integer_products.multiply_passes(weights, bias, plus, difference, columns)

@@ -18,9 +18,7 @@ from splittune.engine.kernels.codegen.elements import (
     has_short_codes,
 )
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
-    add_rows,
     get_address,
     round_up,
     slice_columns,
@@ -177,9 +175,6 @@ def multiply_passes(
     depth, width, element_type = plus.inputs.column_count, plus.outputs.column_count, plus.inputs.element_type
     (start, stop), panel = columns, weights + get_panel_offset(depth, width, 0, columns[0], element_type)
     passes = range(0 if plus.inputs.address else 1, 2 if difference.inputs.address else 1)
-    adds_plus_last = depth > DEPTH_BLOCK_SIZE and difference.addend.address == plus.outputs.address
-    if adds_plus_last:
-        difference = PassOperands(difference.inputs, ABSENT_MATRIX, difference.outputs)
     for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
         block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
         panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, element_type)
@@ -201,11 +196,6 @@ def multiply_passes(
                     bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
                     index == 0,
                     (next_panel + (index - passes.start) * prefetch_bytes, prefetch_bytes),
-                )
-            if adds_plus_last and next_depth >= depth:
-                add_rows(
-                    slice_columns(plus.outputs, column, PANEL_WIDTH),
-                    slice_columns(difference.outputs, column, PANEL_WIDTH),
                 )
             panel = next_panel
 
