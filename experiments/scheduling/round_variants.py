@@ -76,7 +76,7 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         "default": [],
         "fused": [(proposer, "_DEFERRED_FRACTION", 0.0)],
         "half_deferred": [(proposer, "_DEFERRED_FRACTION", 0.5)],
-        "small_take": [(scheduler, "_TAKEN_FRACTION", 1.35)],
+        "small_take": [(scheduler, "_STREAMED_FRACTION", 1.35)],
         "early_overflow": [(routing, "_QUEUE_MARGIN_ROUNDS", 0.2)],
         "pinned": [(sys.modules[__name__], "_IS_PINNED", True)],
         "stale_third": set_stale_share(0.3, 3),

@@ -44,7 +44,8 @@ _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 _FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0911).
 # Of the round's token budget. A member takes more than it can compute, so that the coordinator's deadline
 # ends all members' computations together.
-_TAKEN_FRACTION = 1.7
+_TAKEN_FRACTION = 1.35
+_STREAMED_FRACTION = 1.7  # With the later batches. Such a round computes during its exchange too.
 # Of the queue's limit. Truncated steps can return to a full queue; a larger excess is refused.
 _MAX_QUEUE_FILL = 1.25
 _ACK_TIMEOUT_ROUNDS = 7  # The slowest acks take two rounds, and a change of members repeats one.
@@ -355,6 +356,10 @@ class StepScheduler:
             fraction = _FIRST_ROUND_FRACTION
         max_token_count = min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
         steps = self.queue.pop_steps(max_token_count)
+        if fraction == _TAKEN_FRACTION:
+            max_token_count = min(
+                round(_STREAMED_FRACTION * capacity.round_token_budget), capacity.max_round_tokens
+            )
         self._remaining_token_count = max_token_count - sum(step.payload.token_count for step in steps)
         return steps
 

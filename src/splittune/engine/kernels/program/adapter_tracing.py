@@ -25,8 +25,9 @@ class AdapterTrace(Trace):
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
 
         reduced, outputs = create_value(down.width), create_value(frozen.width)
-        operands = plus, ABSENT, reduced.plus, difference, reduced.plus, reduced.minus
+        operands = plus, ABSENT, reduced.plus, difference, ABSENT, reduced.minus
         self._emit_instruction(Opcode.MULTIPLY, down, ABSENT, *operands)
+        self._emit_instruction(Opcode.ADD, *reduced.passes)
         reduced_plus, reduced_difference = self._emit_forward_rounding(up_name, reduced)
         saved_reduced = self._emit_saved_inputs(reduced.plus, input_norms, Opcode.PACK_GRADIENTS)
         operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
