@@ -74,6 +74,7 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         return [change for part in name.split("+") for change in list_changes(part)]
     return {
         "default": [],
+        "groups": [(coordinator, "count_groups", lambda ranks, _: max(1, (max(ranks, default=0) + 1) // 16))],
         "fused": [(proposer, "_DEFERRED_FRACTION", 0.0)],
         "half_deferred": [(proposer, "_DEFERRED_FRACTION", 0.5)],
         "small_take": [(scheduler, "_STREAMED_FRACTION", 1.35)],
