@@ -100,6 +100,31 @@ def test_revert_under_load_aborts_no_round_and_admits_no_step_of_the_old_weights
             assert (get_parent_versions(records) < revert.version).sum() == revert.step_count
 
 
+def test_next_rounds_compute_while_a_revert_is_logged_and_drop_its_duplicates():
+    simulation = Simulation(0, device_count=16, min_round_seconds=0.02)
+    operator = Operator(simulation)
+
+    @simulation.run
+    async def run_scenario():
+        checkpoint = await train_past_checkpoint(simulation, operator)
+        process, after_version = simulation.processes["s0"], simulation.record.version
+        member = process.member
+        for disk in simulation.disks.values():
+            disk.latency_seconds = 0.5
+        attempt = asyncio.create_task(operator.attempt_revert(member, checkpoint.version, after_version))
+        while not (first := next((a for a in process.attempts if a.events.is_revert), None)):
+            await asyncio.sleep(0.001)
+        member.replacements[checkpoint.sha256] = first._broadcast.local_updates
+        duplicate = asyncio.create_task(member.execute_command(first.plan.get_revert()))
+        await simulation.wait_until(lambda: process.attempts[-1].channel.version > first.channel.version + 1)
+
+        assert simulation.record.version < first.channel.version
+        epoch, revert = simulation.record.epoch, await attempt
+        assert await duplicate <= revert.version + 2
+        await simulation.check_promises()
+        assert member.ledger.reverts == (revert,) and simulation.record.epoch == epoch
+
+
 def test_member_without_the_checkpoint_cannot_block_the_pool_or_keep_other_weights():
     simulation = Simulation(0, server_count=5)
     operator = Operator(simulation)

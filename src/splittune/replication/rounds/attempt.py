@@ -174,12 +174,13 @@ class RoundAttempt:
         self.timeline.record_event("plan")
         state.arithmetics = state.arithmetics or plan.arithmetics
         state.policy.add_round(plan.late_ranks, plan.hold_round_count)
-        self.events.has_commands = bool(plan.commands)
+        self.events.has_commands = len(plan.commands) > bool(revert := plan.get_revert())
         self.events.omitted_ranks = frozenset(channel.ranks).difference(plan.step_counts)
-        if revert := plan.get_revert():
+        if revert:
             if (sha256 := revert.checkpoint.sha256) not in state.replacements:
                 raise RoundAbortedError(f"this member has not loaded the checkpoint with {sha256=}")
             self._broadcast.local_updates, self.events.is_revert = state.replacements.pop(sha256), True
+            state.revert_version = channel.version
         if revert or channel.rank not in plan.step_counts:
             await self.proposer.discard_steps()
         self.has_plan.set()

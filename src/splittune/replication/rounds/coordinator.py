@@ -5,13 +5,13 @@ Time decides only which members and how many of their steps the plan contains. N
 
 import asyncio
 import statistics
-from typing import NoReturn
+from typing import NoReturn, TypeGuard
 
 import msgspec
 
 from splittune.common.concurrency import ChangeSignal, get_time, run_until_first
 from splittune.job.training_settings import UNLIMITED_TOKEN_BUDGET
-from splittune.protocol.control import RevertWeights, can_revert
+from splittune.protocol.control import Command, RevertWeights, can_revert
 from splittune.protocol.durability import COPY_COUNT
 from splittune.replication.exchange.channel import RoundChannel
 from splittune.replication.exchange.owners import assign_owners
@@ -68,19 +68,21 @@ class RoundCoordinator:
             rank, proposal = message.sender_rank, msgspec.msgpack.decode(message.value, type=Proposal)
             self._proposals.setdefault(rank, proposal)
             self._unanswered_proposals[rank] = proposal
-            self._reverts += (
-                command
-                for command in proposal.commands
-                if isinstance(command, RevertWeights)
-                and can_revert(
-                    self._state.ledger.control, command, self._channel.epoch, self._channel.version
-                )
-            )
+            self._reverts += filter(self._is_valid_revert, proposal.commands)
             if proposal.has_caught_up:
                 self._caught_up_ranks.add(rank)
             if self._channel.mailbox.queues[Topic.PROPOSAL].empty():  # Several cost about as much as one.
                 self._can_admit |= self._expected_ranks <= self._proposals.keys()
                 self._admit_steps()
+
+    def _is_valid_revert(self, command: Command) -> TypeGuard[RevertWeights]:
+        """The round after a revert computes while that is logged, so the ledger may still lack it."""
+        ledger, channel = self._state.ledger, self._channel
+        return (
+            isinstance(command, RevertWeights)
+            and ledger.version >= self._state.revert_version
+            and can_revert(ledger.control, command, channel.epoch, channel.version)
+        )
 
     def _admit_steps(self) -> None:
         self._signal.notify()

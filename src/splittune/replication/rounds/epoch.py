@@ -25,6 +25,7 @@ class EpochState:
     step_source: StepSource
     activity: ActivityMonitor
     policy: DemotionPolicy
+    revert_version: int = 0  # Of the epoch's last plan with a revert.
     empty_version: int | None = None  # Of a round in which this member takes no step.
     # That this member computed in the last two rounds.
     last_token_counts: deque[int] = field(default_factory=lambda: deque([0], maxlen=2))
@@ -41,7 +42,7 @@ class RoundEvents:
         self.is_staged = asyncio.Event()  # All its updates have arrived, some without their optimizer state.
         self.has_states = asyncio.Event()
         self.is_applied = asyncio.Event()
-        self.has_commands = False  # Valid once the round has its plan.
+        self.has_commands = False  # Other than a revert. Valid once the round has its plan.
         self.is_revert = False  # Likewise.
         self.omitted_ranks = frozenset[int]()  # Likewise. Those that the plan leaves out.
         self.exchange_plan: ExchangePlan | None = None  # Likewise. The next one is usually the same.

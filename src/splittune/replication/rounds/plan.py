@@ -84,7 +84,7 @@ def encode_identities(steps: Sequence[PendingStep]) -> bytes:
 class StepSelection:
     """The admitted steps of the round that produces version.
 
-    Methods take the selections of all earlier rounds that ledger lacks, none of which may have commands.
+    Methods take the selections of all earlier rounds that ledger lacks, which have no command but a revert.
     """
 
     def __init__(self, version: int, ledger: Ledger, settings: MemberSettings) -> None:
