@@ -78,7 +78,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     from splittune.job.checksums import verify_access_rules, verify_job_files
     from splittune.job.settings import JobDirectory
     from splittune.operations.graph_check import verify_front_graph
-    from splittune.operations.preflight import require_server_resources
+    from splittune.operations.preflight import has_low_memory, require_server_resources
     from splittune.server.config import ServerConfig
 
     validate_name("member_id", arguments.member_id)
@@ -104,6 +104,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         advertised_peer_address=arguments.advertise_peer,
         thread_count=arguments.threads,
         is_single_server=arguments.single_server,
+        has_low_memory=has_low_memory(job, arguments.threads),
         heldout_path=arguments.heldout,
         heldout_format=get_notes_format(arguments),
         trace_path=arguments.trace_file,

@@ -31,6 +31,7 @@ EXPORT_BYTES_PER_WEIGHT = 12
 SPARE_LOG_BYTES = 4_000_000_000
 # The most that connections without a valid token take: 4,096 TLS handshakes of 260 KB, and their headers.
 ANONYMOUS_CONNECTION_BYTES = 1200 << 20
+LOW_MEMORY_ANONYMOUS_CONNECTION_BYTES = 350 << 20  # The same for 1,024; see `ServerCost.memory_bytes`.
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _DEFAULT_THREAD_COUNT = 8
@@ -68,7 +69,8 @@ _HOLDER_COUNT = 4  # Of each tile.
 
 
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
-    memory_bytes: int  # Under full load. A machine with less is refused.
+    # Under full load. A server with less allows a quarter of the connections without a valid token.
+    memory_bytes: int
     # With the largest rounds and microbatches, a backup and a slow disk at once. A member that is more than
     # its open rounds behind also buffers the later updates, until its lag timeout.
     max_memory_bytes: int
@@ -76,6 +78,11 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
     export_bytes: int  # The free space that a server needs in order to send a backup.
     checkpoint_bytes: int  # Every generation, the next one and a pin, as in a pool of up to 3.
+
+    @property
+    def min_memory_bytes(self) -> int:
+        """A machine with less is refused."""
+        return self.memory_bytes - ANONYMOUS_CONNECTION_BYTES + LOW_MEMORY_ANONYMOUS_CONNECTION_BYTES
 
     @property
     def spare_log_bytes(self) -> int:
@@ -87,8 +94,10 @@ class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
         return self.log_bytes * math.ceil(member_count / group_count) // member_count
 
     def describe_memory(self) -> str:
-        max_gib = self.max_memory_bytes / 2**30
-        return f"about {self.memory_bytes / 2**30:,.1f} GiB, and {max_gib:,.1f} GiB in the worst case"
+        return (
+            f"about {self.memory_bytes / 2**30:,.1f} GiB (at least {self.min_memory_bytes / 2**30:,.1f}), "
+            f"and {self.max_memory_bytes / 2**30:,.1f} GiB in the worst case"
+        )
 
     def describe_disk(self) -> str:
         share_bytes = self.get_log_bytes(LARGE_POOL_SERVER_COUNT - 1)

@@ -136,15 +136,23 @@ def check_metadata_store(settings: EtcdSettings | Path) -> Finding:
     return asyncio.run(measure_store())
 
 
+def _get_total_memory_bytes() -> float:
+    return min(psutil.virtual_memory().total, get_memory_headroom_bytes())
+
+
+def has_low_memory(job: JobDirectory, thread_count: int) -> bool:
+    """See `ServerCost.memory_bytes`. Call it before the model reduces a container's headroom."""
+    return _get_total_memory_bytes() < estimate_server_cost(job.load_settings(), thread_count).memory_bytes
+
+
 def check_memory(job: JobDirectory, thread_count: int) -> Finding:
-    cost, memory = estimate_server_cost(job.load_settings(), thread_count), psutil.virtual_memory()
-    total_bytes = min(memory.total, get_memory_headroom_bytes())
-    available_bytes = min(memory.available, total_bytes)
+    cost, total_bytes = estimate_server_cost(job.load_settings(), thread_count), _get_total_memory_bytes()
+    available_bytes = min(psutil.virtual_memory().available, total_bytes)
     message = (
         f"{available_bytes / 2**30:,.1f} of {total_bytes / 2**30:,.1f} GiB available; "
         f"a server of this job needs {cost.describe_memory()}"
     )
-    if total_bytes < cost.memory_bytes:
+    if total_bytes < cost.min_memory_bytes:
         return Severity.ERROR, message
     return Severity.WARNING if available_bytes < cost.memory_bytes else Severity.OK, message
 

@@ -21,6 +21,7 @@ class ServerConfig:
     advertised_peer_address: str | None = None
     thread_count: int = 1
     is_single_server: bool = False
+    has_low_memory: bool = False  # Whether the machine has less than `ServerCost.memory_bytes`.
     heldout_path: Path | None = None
     heldout_format: NotesFormat = DEFAULT_NOTES_FORMAT
     trace_path: Path | None = None

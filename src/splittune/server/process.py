@@ -105,7 +105,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
         evaluator = _load_evaluator(config)
         certificate = secrets.server_certificate_path.read_bytes()
         services = await stack.enter_async_context(open_services(config, settings, secrets, front_end))
-        backend = await stack.enter_async_context(_open_backend(services))
+        backend = await stack.enter_async_context(_open_backend(services, config))
         stack.push_async_callback(front_end.close)  # Calls must end before the services close.
         keeper = GenerationKeeper(services.member, services.replicator, settings.pool.automatic_pin_seconds)
         coroutines: list[Coroutine[Any, Any, None]] = [
@@ -159,7 +159,7 @@ async def run_server(config: ServerConfig, stop: asyncio.Event, start_exit_timer
 
 
 @contextlib.asynccontextmanager
-async def _open_backend(services: Services) -> AsyncIterator[Backend]:
+async def _open_backend(services: Services, config: ServerConfig) -> AsyncIterator[Backend]:
     """Serve the requests that the front end forwards, on a Unix socket that has no file, and the peers'."""
     device_api, address = DeviceApi(services), f"\0splittune-{uuid.uuid4().hex}"
     runner = web.AppRunner(
@@ -173,7 +173,7 @@ async def _open_backend(services: Services) -> AsyncIterator[Backend]:
         assert runner.server is not None
         services.network.serve_tunnels(runner.server)
         yield Backend(
-            start=Start(services.settings, str(services.secrets.path), address),
+            start=Start(services.settings, str(services.secrets.path), address, config.has_low_memory),
             gateway=services.steps,
             describe_job=device_api.describe_job,
             complete_tree=device_api.complete_tree,

@@ -82,6 +82,7 @@ class Start(msgspec.Struct, tag=6, array_like=True):
     settings: JobSettings
     secrets_path: str
     api_address: str  # The Unix socket of the server's own HTTP handlers.
+    has_low_memory: bool = False  # See `ServerConfig`.
 
 
 Result = Permit | Ack | Receipt | JobDescription | Candidates | CacheMiss | Refusal | Rejection

@@ -29,7 +29,7 @@ IDLE_TIMEOUT_SECONDS = 120.0
 _logger = logging.getLogger(__name__)
 _BACKLOG = 16_384
 _MAX_AUTHENTICATED_COUNT = 16_384
-_MAX_ANONYMOUS_COUNT = 4_096
+_MAX_ANONYMOUS_COUNT, _MAX_LOW_MEMORY_ANONYMOUS_COUNT = 4_096, 1_024  # See `job.server_cost`.
 # What all anonymous connections may have sent. The parser keeps two copies, and objects for each line.
 _MAX_ANONYMOUS_BYTES = 32 << 20
 _MAX_HEAD_BYTES = 32 << 20  # Likewise, for the largest request head of each authenticated connection.
@@ -120,7 +120,9 @@ def _log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 class HttpsListener:
-    def __init__(self, bound_socket: socket.socket, context: ssl.SSLContext) -> None:
+    def __init__(
+        self, bound_socket: socket.socket, context: ssl.SSLContext, *, has_low_memory: bool = False
+    ) -> None:
         self.context = context  # Of new connections.
         self._socket = bound_socket
         # Oldest first. Each connection has the task of its handshake, whose result is its transport.
@@ -135,7 +137,8 @@ class HttpsListener:
         self._closed_count = 0  # Since the last collection.
         # A forwarded request takes a second descriptor.
         descriptor_count = (resource.getrlimit(resource.RLIMIT_NOFILE)[0] - _RESERVED_DESCRIPTOR_COUNT) // 2
-        self._max_anonymous_count = min(_MAX_ANONYMOUS_COUNT, descriptor_count // 4)
+        max_count = _MAX_LOW_MEMORY_ANONYMOUS_COUNT if has_low_memory else _MAX_ANONYMOUS_COUNT
+        self._max_anonymous_count = min(max_count, descriptor_count // 4)
         self._max_authenticated_count = min(
             _MAX_AUTHENTICATED_COUNT, descriptor_count - self._max_anonymous_count
         )

@@ -49,7 +49,9 @@ async def _serve_requests(
     start = await gateway.start
     secrets = SecretsDirectory(Path(start.secrets_path))
     certificate = secrets.server_certificate_path.read_bytes()
-    listener = HttpsListener(bound_socket, secrets.create_server_context())
+    listener = HttpsListener(
+        bound_socket, secrets.create_server_context(), has_low_memory=start.has_low_memory
+    )
     router = Router(
         settings=start.settings,
         signer=secrets.signer,
