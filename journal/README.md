@@ -179,7 +179,9 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0391 The quality table on the final numerics](0391-the-final-quality-table.md). *Superseded by [0440](0440-the-quality-table-with-sampled-rows.md).*
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)
 - [1702 A million devices at 5,000 sites](1702-a-million-devices.md)
-- [1704 Learning speed at three round sizes](1704-learning-speed-by-round-size.md)
+- [1704 Learning speed at three round sizes](1704-learning-speed-by-round-size.md). *Superseded by [1900](1900-large-rounds-and-learning-speed.md).*
+- [1900 The row of 10,000 steps, and learning speed](1900-large-rounds-and-learning-speed.md)
+- [1901 Stale shares and gradient levels in large rounds](1901-stale-shares-and-gradient-levels.md)
 
 ## Devices
 
@@ -243,8 +245,10 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0450 One server with Pythia-1.4b, and a tuned reference](0450-one-server-at-real-size.md)
 - [0490 GIL transfers and wake-ups for each tile, and three servers of a large back](0490-gil-transfers-for-each-tile.md)
 - [1303 Low-rank adapters at the real size](1303-adapters-at-real-size.md)
-- [1720 The accuracy of adapters](1720-the-accuracy-of-adapters.md)
+- [1720 The accuracy of adapters](1720-the-accuracy-of-adapters.md). *Partly superseded by [1903](1903-whitening-the-adapters.md).*
 - [1721 Adapters in the engine](1721-adapters-in-the-engine.md)
+- [1902 Serving in 8 GiB](1902-serving-in-8-gib.md)
+- [1903 Whitening the adapters' inputs](1903-whitening-the-adapters.md)
 
 ## Network, front end and access
 

@@ -21,6 +21,7 @@ import numpy.typing as npt
 from splittune.common.durability import hash_file
 from splittune.common.secrets import create_secrets
 from splittune.job import bundle
+from splittune.job.adapter_whitening import get_whitening_shapes
 from splittune.job.architecture import WeightShapes
 from splittune.job.checksums import write_checksums
 from splittune.job.settings import JobDirectory
@@ -32,7 +33,8 @@ _SCALE = np.float32(2.0**-20)
 
 
 def create_template(job: JobDirectory, template: JobDirectory) -> None:
-    omitted_names = (job.back_weights_path.name, bundle.WEIGHTS_FILE_NAME, bundle.EMBEDDING_FILE_NAME)
+    omitted_names = job.back_weights_path.name, job.adapter_weights_path.name
+    omitted_names += bundle.WEIGHTS_FILE_NAME, bundle.EMBEDDING_FILE_NAME
     shutil.copytree(
         job.path, template.path, ignore=shutil.ignore_patterns(*omitted_names, "secrets", "pool*")
     )
@@ -65,6 +67,8 @@ def fill_job(template: JobDirectory, job: JobDirectory) -> None:
     embedding = generate_tensor(bits, "embedding", (architecture.vocabulary_size, architecture.hidden_size))
     np.save(job.bundle_directory / bundle.EMBEDDING_FILE_NAME, embedding.astype(np.float16))
     write_tensors(job.back_weights_path, architecture.get_back_shapes(settings.cut_layer), bits)
+    if whitening_shapes := get_whitening_shapes(settings.get_trained_shapes()):
+        write_tensors(job.adapter_weights_path, whitening_shapes, bits)
     base_digest = bundle.compute_base_digest(lambda name: hash_file(job.bundle_directory / name))
     write_settings(job, msgspec.structs.replace(settings, base_digest=base_digest))
     write_checksums(job)

@@ -44,7 +44,7 @@ CASES = {
         read_token_counts=(60_000_000,),
         max_gaps=(1,),
         run_kind=RunKind.LARGE_ROUNDS,
-        round_step_count=9500,
+        round_step_count=10_000,
         core_count=7,
     ),
     "gcide": Case(

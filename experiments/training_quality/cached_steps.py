@@ -67,4 +67,4 @@ def group_steps(steps, token_count):
 def describe_scores(steps, scores):
     token_count = sum(step.token_count for step in steps)
     accuracy = sum(score.unseen_correct_count for score in scores) / token_count
-    return f"{100 * accuracy:.2f} ({sum(score.unseen_loss_sum for score in scores) / token_count:.3f})"
+    return f"{100 * accuracy:.2f} ({sum(score.unseen_loss_sum for score in scores) / token_count:.4f})"

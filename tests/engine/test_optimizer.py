@@ -332,3 +332,18 @@ def test_no_accepted_settings_approach_the_limit_at_which_a_server_exits(seed, k
     )
 
     assert compute_max_update(kind, shape, settings, 200) < 10
+
+
+@pytest.mark.parametrize("shape", [(48, 300), (19, 70), (128, 200)])
+def test_whitening_directions_apply_to_the_gradient_and_to_the_update(shape):
+    gradients, total, _ = generate_inputs(shape)
+    basis = np.linalg.qr(np.random.default_rng(1).normal(size=(shape[1], 3))).Q.T
+    directions = (np.sqrt([[0.99], [0.9], [0.5]]) * basis).astype(np.float16)
+    whitening = np.eye(shape[1]) - directions.T.astype(np.float64) @ directions
+    arguments = b"", PROGRESS, replace(SETTINGS, adapter_rank=shape[0])
+
+    update, _ = compute_update(TileKind.MATRIX, shape, gradients, *arguments, whitening_directions=directions)
+
+    whitened_gradient = encode_values((total @ whitening).astype(np.float32), FLOAT32)
+    plain_update, _ = compute_update(TileKind.MATRIX, shape, [whitened_gradient], *arguments)
+    assert compute_relative_error(update, decode_values(plain_update, shape) @ whitening) < 1e-4

@@ -22,7 +22,7 @@ from splittune.engine.kernels.program.calibration import Calibration
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.optimizer import compute_update, sum_gradients
 from splittune.engine.outliers import compute_outlier_loss
-from splittune.engine.parameterization import FrozenMatrices, add_initial_factors
+from splittune.engine.parameterization import FrozenMatrices, add_initial_factors, load_whitening_directions
 from splittune.engine.schedule import compute_average_weight, compute_decay_fraction
 from splittune.engine.scheduler import RoundControl, RoundScheduler
 from splittune.engine.tiles import build_tiles
@@ -65,6 +65,7 @@ class Engine:
             settings.start_token_id,
         )
         initial_weights = add_initial_factors(packed_weights.shapes, weights)
+        self._whitening_directions = load_whitening_directions(packed_weights.shapes, weights)
         self.store = WeightStore(self.tiles, packed_weights, initial_weights, self.workers)
         if settings.training.schedule is not Schedule.LINEAR:
             self.store.touch_average_pages()
@@ -143,6 +144,7 @@ class Engine:
         """Return the update that follows last_update. Does not use the store."""
         tile, settings = self.tiles[tile_index], self.settings
         training = apply_live_values(settings.training, progress.setting_values)
+        directions = self._whitening_directions.get(tile.matrix_name)
         update, state = compute_update(
             tile.kind,
             tile.shape,
@@ -154,6 +156,7 @@ class Engine:
             tile.key_rows,
             tile.key_columns,
             is_large_back=self._is_large_back,
+            whitening_directions=None if directions is None else directions[:, tile.columns],
         )
         average_weight = compute_average_weight(progress, training)
         decay_fraction = compute_decay_fraction(progress, training)

@@ -9,6 +9,7 @@ from enum import StrEnum
 from typing import cast
 
 import numpy as np
+import numpy.typing as npt
 
 from splittune.common.buffers import Buffer
 from splittune.engine.codecs import (
@@ -48,14 +49,30 @@ class TileKind(StrEnum):
 
 def sum_gradients(shape: MatrixShape, gradients: Sequence[Buffer], encoding: TensorEncoding) -> Buffer:
     """Return the encoded sum. If it is compressed, it has about a fifth of a gradient's squared error."""
-    element_type = select_element_type(encoding, shape, ElementType.LOW_RANK_LEVELS_16)
+    return _sum_matrices(
+        shape, gradients, select_element_type(encoding, shape, ElementType.LOW_RANK_LEVELS_16)
+    )
+
+
+def _sum_matrices(shape: MatrixShape, matrices: Sequence[Buffer], element_type: ElementType) -> Buffer:
     total = allocate_matrices(shape, 1, element_type)
     views = view_matrices(total, shape, 1)
     tile_update.sum_gradients(
-        build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
+        build_table([view_matrices(matrix, shape, 1)[0] for matrix in matrices]),
         build_table(views),
         _WORKSPACE.reserve_bytes(tile_update.get_workspace_size(views[0], None)),
     )
+    return total
+
+
+def _whiten_sum(
+    shape: MatrixShape, matrices: Sequence[Buffer], directions: npt.NDArray[np.float16]
+) -> Buffer:
+    """Return the float32 sum times `I - directions.T @ directions`."""
+    total = _sum_matrices(shape, matrices, ElementType.FLOAT32)
+    values = np.frombuffer(total, np.float32)[-math.prod(shape) :].reshape(shape)
+    factor = directions.astype(np.float32)
+    values -= values @ factor.T @ factor
     return total
 
 
@@ -71,12 +88,14 @@ def compute_update(
     key_columns: range = range(0),
     *,
     is_large_back: bool = False,
+    whitening_directions: npt.NDArray[np.float16] | None = None,
 ) -> tuple[Buffer, Buffer]:
     """Return (encoded update, new state) without changing gradients or state.
 
     The sum of gradients is that over the round's tokens. An empty state is the initial one, and the
     state of a tile without momentum stays empty. Raises AssertionError on a huge or non-finite result, which
-    would corrupt the tile permanently, as after a hardware fault (journal/0222).
+    would corrupt the tile permanently, as after a hardware fault (journal/0222). whitening_directions, of an
+    adapter's down factor, apply to the gradient and to the update (`job.adapter_whitening`).
     """
     uses_muon = kind is not TileKind.VECTOR and settings.matrix_optimizer is MatrixOptimizer.MUON
     block_row_count = min(shape[0], _count_block_rows(progress, settings))
@@ -98,6 +117,8 @@ def compute_update(
     else:
         count = progress.update_count + 1
         factor *= math.sqrt(1 - second_moment_decay**count) / (1 - momentum**count)
+    # A factor has too few rows to distinguish its dominant inputs from its signal (journal/1903).
+    shrinks_dominant_directions = is_compressible(shape) and not settings.get_adapter_rank()
     hyperparameters = tile_update.Hyperparameters(
         gradient_norm=math.sqrt(progress.round_token_count),
         first_moment_decay=float(momentum),
@@ -106,7 +127,7 @@ def compute_update(
         key_factor=float(settings.key_learning_rate_fraction),
         key_rows=(key_rows.start, len(key_rows)),
         key_columns=(key_columns.start, len(key_columns)),
-        min_direction_scale=_MIN_DIRECTION_SCALE if is_compressible(shape) else 1.0,
+        min_direction_scale=_MIN_DIRECTION_SCALE if shrinks_dominant_directions else 1.0,
         dominant_factor=_MAX_DOMINANT_RATE_FACTOR / max(rate_factor, _MAX_DOMINANT_RATE_FACTOR),
         block_row_count=block_row_count,
         coefficients=np.array([NEWTON_SCHULZ_COEFFICIENTS] * settings.muon_iteration_count),
@@ -119,8 +140,10 @@ def compute_update(
     update_type, state_type = _select_element_types(
         shape, settings, uses_muon=uses_muon, is_large_round=progress.round_token_count >= large_round_tokens
     )
+    if whitening_directions is not None:
+        gradients = [_whiten_sum(shape, gradients, whitening_directions)]
     update, new_state = (
-        allocate_matrices(shape, 1, update_type),
+        allocate_matrices(shape, 1, update_type if whitening_directions is None else ElementType.FLOAT32),
         allocate_matrices(shape, moment_count, state_type),
     )
     [update_view] = view_matrices(update, shape, 1)
@@ -128,12 +151,14 @@ def compute_update(
         build_table([view_matrices(gradient, shape, 1)[0] for gradient in gradients]),
         build_table(view_matrices(state, shape, moment_count if len(state) else 0)),
         build_table(view_matrices(new_state, shape, moment_count)),
-        update_view._replace(element_type=cast(ElementType, int(update_type))),
+        update_view._replace(element_type=cast(ElementType, int(update_view.element_type))),
         hyperparameters,
         _WORKSPACE.reserve_bytes(
             tile_update.get_workspace_size(update_view, block_row_count if uses_muon else None)
         ),
     )
+    if whitening_directions is not None:
+        update = _sum_matrices(shape, [_whiten_sum(shape, [update], whitening_directions)], update_type)
     max_update, max_state = (compute_max_magnitude(buffer, shape) for buffer in (update, new_state))
     if not (max_update <= _MAX_UPDATE_MAGNITUDE and math.isfinite(max_state)):
         raise AssertionError(f"the optimizer computed {max_update=:g} and {max_state=:g} for a {kind} tile")

@@ -15,6 +15,7 @@ from splittune.engine.kernels.program import frozen_weights
 from splittune.engine.kernels.program.packed_weights import PackedWeights
 from splittune.engine.tiles import load_tensor, split_range
 from splittune.engine.workers import WorkerPool
+from splittune.job.adapter_whitening import WHITENING_SUFFIX
 from splittune.job.adapters import DOWN_SUFFIX, UP_SUFFIX
 from splittune.job.architecture import WeightShapes
 from splittune.model.weight_arrays import WeightArrays, WeightSource
@@ -25,8 +26,8 @@ Array = npt.NDArray[np.float32]
 def add_initial_factors(shapes: WeightShapes, weights: WeightSource) -> WeightSource:
     """Return weights with the factors among shapes that it lacks. They leave the model unchanged.
 
-    A down factor has random signs and rows of norm 1, and an up factor is 0. The values are part of the
-    stored format, since a log applies its updates to them.
+    An up factor is 0. `prepare` stores whitened down factors, and any other has random signs and rows of
+    norm 1. The values are part of the stored format, since a log applies its updates to them.
     """
     rng, factors = np.random.RandomState(0), WeightArrays()  # Its stream is the same in every NumPy version.
     for name, shape in shapes.items():
@@ -36,6 +37,17 @@ def add_initial_factors(shapes: WeightShapes, weights: WeightSource) -> WeightSo
         elif name.endswith(UP_SUFFIX):
             factors[name] = np.zeros(shape, np.float32)
     return ChainMap(weights, factors)  # type: ignore[arg-type]
+
+
+def load_whitening_directions(
+    shapes: WeightShapes, weights: WeightSource
+) -> dict[str, npt.NDArray[np.float16]]:
+    """Return the directions that weights has, by their down factor's name."""
+    return {
+        name: np.asarray(weights[name + WHITENING_SUFFIX], np.float16)
+        for name in shapes
+        if name + WHITENING_SUFFIX in weights
+    }
 
 
 class FrozenMatrices:

@@ -92,7 +92,7 @@ def verify_checksum(path: Path, expected_sha256: str | None) -> None:
 
 def _list_files(job: JobDirectory) -> dict[str, Path]:
     paths = [job.back_weights_path, job.bundle_directory / bundle.GRAPH_FILE_NAME]
-    paths += filter(Path.is_file, job.huggingface_directory.rglob("*"))
+    paths += filter(Path.is_file, [job.adapter_weights_path, *job.huggingface_directory.rglob("*")])
     if job.load_settings().architecture.has_learned_positions:
         paths.append(job.position_weights_path)
     return {path.relative_to(job.path).as_posix(): path for path in paths}

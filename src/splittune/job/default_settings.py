@@ -21,7 +21,7 @@ _FACTOR_WEIGHT_COST, _FROZEN_WEIGHT_COST = 1.5, 1 / 16
 _LARGE_SIZE_RATIO = 10
 _LARGE_SNAPSHOT_INTERVAL_VERSIONS = 10
 _ADAPTER_SNAPSHOT_INTERVAL_VERSIONS = 24  # A factor's updates take three times the bytes of a matrix's.
-_ADAPTER_RATES = {"learning_rate": 4e-3, "head_learning_rate": 4e-3}  # See journal/1720.
+_ADAPTER_RATES = {"learning_rate": 2.8e-3, "head_learning_rate": 2.8e-3}  # See journal/1903.
 _SIZE_DEPENDENT_POOL_NAMES = ("target_round_seconds", "peer_timeout_seconds", "snapshot_interval_versions")
 
 

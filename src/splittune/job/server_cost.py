@@ -9,6 +9,7 @@ from collections import Counter
 
 import msgspec
 
+from splittune.job.adapter_whitening import get_whitening_shapes
 from splittune.job.adapters import get_tile_width, get_trained_shapes, pad_rank
 from splittune.job.architecture import count_parameters
 from splittune.job.pool_settings import get_max_logged_round_count
@@ -48,6 +49,7 @@ _SCRATCH_BYTES_PER_FEATURE = 8  # For each row of a microbatch, and each logit.
 _STATE_BYTES = 8  # For each weight, like those below: its float32 value and average.
 # See `engine.base_weights`. The head is float32, and so is all of a model that was trained in that type.
 _BASE_BYTES, _FLOAT32_BASE_BYTES = 2, 4
+_WHITENING_BYTES = 2
 _PACKED_BYTES = {"auto": 3.12, "float32": 8}  # With their scales.
 _VALUE_BYTES = {
     TensorEncoding.INT4: 0.5,
@@ -139,6 +141,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + ANONYMOUS_CONNECTION_BYTES
         + weight_count * (_STATE_BYTES + open_round_count * gradient_bytes)
         + estimate_packed_bytes(settings)
+        + _WHITENING_BYTES * count_parameters(get_whitening_shapes(trained_shapes))
         + open_round_count * update_bytes
     )
     head_weight_count = math.prod(trained_shapes.get("head.weight", [0]))

@@ -155,6 +155,11 @@ class JobDirectory:
         return self.path / "back.safetensors"
 
     @property
+    def adapter_weights_path(self) -> Path:
+        """The initial down factors and their whitening directions, if the job has adapters."""
+        return self.path / "adapters.safetensors"
+
+    @property
     def position_weights_path(self) -> Path:
         """Exists only for a model with learned positions."""
         return self.path / "positions.safetensors"

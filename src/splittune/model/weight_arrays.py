@@ -78,9 +78,13 @@ def load_front_arrays(job: JobDirectory) -> WeightArrays:
 
 
 def open_base_arrays(job: JobDirectory) -> WeightSource:
-    """Like load_base_arrays, but each look-up reads one tensor of the back. The embedding is not decoded."""
+    """Like load_base_arrays, but each look-up reads one tensor of the back. The embedding is not decoded.
+
+    The result also has the tensors of job.adapter_weights_path.
+    """
     front = FrontLoader(job).load_arrays(decodes_embedding=False)
-    return ChainMap(front, TensorReader(job.back_weights_path))  # type: ignore[arg-type]
+    adapters = TensorReader(job.adapter_weights_path) if job.adapter_weights_path.exists() else {}
+    return ChainMap(front, TensorReader(job.back_weights_path), adapters)  # type: ignore[arg-type]
 
 
 def load_base_arrays(job: JobDirectory) -> WeightArrays:

@@ -31,6 +31,7 @@ from splittune.job.settings import (
 from splittune.model.families import read_architecture
 from splittune.model.job_weights import save_base_weights, select_embedding_dtype
 from splittune.model.preparation import source_model
+from splittune.model.preparation.adapter_weights import write_adapter_weights
 from splittune.model.preparation.calibration import calibrate_max_activation
 from splittune.model.preparation.device_cost import check_device_memory
 from splittune.model.preparation.export import check_export
@@ -127,6 +128,8 @@ def prepare_job(options: PrepareOptions, job_directory: Path) -> JobDirectory:
             pool=sections.pool,
         )
         write_settings(staged, settings)
+        if settings.training.get_adapter_rank():
+            write_adapter_weights(staged, settings, weights)
         write_checksums(staged)
         check_export(staged)
     return job
