@@ -54,8 +54,7 @@ SIZES = {
     ),
 }
 _FLEET_DEVICE_COUNT = 20
-# `serve` stands for `up`. The others run for as long as their options say, and report their own times.
-_UNTIMED_COMMANDS = {"up", "demo", "bench", "compare"}
+_UNTIMED_COMMANDS = {"up"}  # It starts the same pool as the rows of `serve`.
 
 
 class Timer:
@@ -203,6 +202,15 @@ def time_recovery(timer: Timer, pool: LocalPool, urls: str) -> None:
     run("restore --backup-directory backup --data-directory restored --metadata-file restored.sqlite")
 
 
+def time_whole_runs(timer: Timer, size: InputSize) -> None:
+    """These commands prepare their own job, and mostly take as long as their options say."""
+    run, model = timer.run_command, f"--model {size.model}"
+    options = f"{model} --train notes/train.jsonl --devices 4"
+    run(f"demo {options} --heldout notes/heldout.jsonl --steps {size.step_count} --output-directory demo")
+    run(f"compare {options} --seeds 1 --token-budget 3000 --full-settings muon:1e-3:512 --arms full service")
+    run(f"bench {model} --servers 1 --server-cores 1 --rate 5 --duration-seconds 3")
+
+
 def time_job(timer: Timer, size: InputSize, seed: int) -> None:
     Path("pool").mkdir()
     time_setup(timer, size, seed)
@@ -214,6 +222,7 @@ def time_job(timer: Timer, size: InputSize, seed: int) -> None:
         time_operator_commands(timer, urls)
         time_operator_calls(timer, pool)
         time_recovery(timer, pool, urls)
+    time_whole_runs(timer, size)
 
 
 def main() -> None:

@@ -44,7 +44,7 @@ _TRANSFORMERS_USAGE = """\
 ```python
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-model = AutoModelForCausalLM.from_pretrained(directory)
+model = AutoModelForCausalLM.from_pretrained(directory, dtype="float32")
 tokenizer = AutoTokenizer.from_pretrained(directory)
 
 output_ids = model.generate(**tokenizer("short pick", return_tensors="pt"), max_new_tokens=32)
