@@ -5,13 +5,14 @@
 ## Commands and calls
 
 `python -m benchmarks.operations.command_times` runs each command once, on a pool of three servers. Servers and commands shared two cores of a machine with a load average of 30 to 40.
-Each figure is one run, in seconds. `demo`, `bench` and `compare` report their own times, and were not run.
+Each figure is one run, in seconds.
 
 - Small: Pythia-14m with 1,500 tokens, 1,000 notes, 20 held-out notes and a list of 10 devices.
 - Large: Pythia-70m with 30,000 tokens, 500,000 notes, 3,000 held-out notes and a list of 100,000 devices.
 
 | Command or call | Small | Large |
 |---|---|---|
+| `demo` of 40 or 400 steps; `compare` with 3,000 tokens; `bench` at one rate (all at a load average near 50) | 38; 23; 36 | 268; 133; 41 |
 | `evaluate --model`; `--job-directory` | 6.2; 3.5 | 57; 48 |
 | `prepare`; `upgrade-job` | 11; 8.1 | 27; 11 |
 | `enroll --csv` | 0.4 | 13 |
