@@ -26,7 +26,9 @@ class Harness:
         self.is_running.set()
         self.member = SimpleNamespace(wait_until_current=self.read_version, ledger=SimpleNamespace(version=3))
         self.selector = SimpleNamespace(
-            run_on_weights=lambda kind, compute: compute(SelectedWeights({}, kind, 3, kind)),
+            run_on_weights=lambda kind, compute: compute(
+                SelectedWeights({}, kind, self.member.ledger.version, kind)
+            ),
             release_pin=lambda: None,
         )
         self.service = CompletionService(
@@ -104,7 +106,8 @@ def test_waiting_requests_share_batches_and_the_excess_is_refused_at_once(harnes
         return await asyncio.gather(*tasks)
 
     assert all(isinstance(reply, Candidates) for reply in asyncio.run(run_requests()))
-    assert list(map(len, harness.batches)) == [1, *[4] * 8, 1]
+    sizes = list(map(len, harness.batches))
+    assert sorted(sizes) == [1, 1, *[4] * 8] and 1 in sizes[1:3]  # The continued search overtakes new ones.
     assert harness.service.get_metrics().refusal_count == 2
 
 
@@ -159,7 +162,8 @@ def test_cache_evicts_the_oldest_trees_and_expires(harness, monkeypatch):
     asyncio.run(asyncio.wait_for(run_requests(), 60))
 
 
-def test_rows_of_an_abandoned_batch_are_invalid(harness):
+@pytest.mark.parametrize("has_copy", [False, True])
+def test_abandoned_batch_gives_no_result_and_no_valid_row(harness, has_copy):
     async def abandon_batch(kind, compute):
         computation = asyncio.create_task(compute(SelectedWeights({}, "changing", 3, kind)))
         while not harness.batches:
@@ -167,13 +171,28 @@ def test_rows_of_an_abandoned_batch_are_invalid(harness):
         computation.cancel()
         await asyncio.wait([computation])
         harness.is_running.set()
-        raise PoolUnavailableError("no copy")
+        if not has_copy:
+            raise PoolUnavailableError("no copy")
+        return await compute(SelectedWeights({}, "copy", 4, kind))
 
     async def run_request():
         harness.selector.run_on_weights = abandon_batch
-        with pytest.raises(PoolUnavailableError):
-            await (await harness.start_blocked_batch())
-        await asyncio.wrap_future(harness.service._executor.submit(int))
+        return await asyncio.gather(await harness.start_blocked_batch(), return_exceptions=True)
 
-    asyncio.run(run_request())
-    assert harness.batches[0][0][0].weights_key is None
+    [reply] = asyncio.run(run_request())
+
+    assert reply.version == 4 if has_copy else isinstance(reply, PoolUnavailableError)
+    assert harness.batches[0][0][0].weights_key == ("copy" if has_copy else None)
+
+
+def test_request_after_a_commit_does_not_join_the_batches_of_the_version_before(harness):
+    async def run_requests():
+        first_task = await harness.start_blocked_batch()
+        harness.member.ledger.version = 4
+        second_task = harness.start_request(1)
+        while not harness.service._new_tasks:
+            await asyncio.sleep(0.001)
+        harness.is_running.set()
+        return [reply.version for reply in await asyncio.gather(first_task, second_task)]
+
+    assert asyncio.run(run_requests()) == [3, 4]

@@ -1,11 +1,13 @@
-"""Admits completion requests, and computes the waiting ones as one batch on one thread.
+"""Admits completion requests, and computes the waiting ones in batches on one thread.
 
-No task or timer runs without requests, once the cache has expired.
+The thread takes batch after batch for as long as the weights suit them, since waiting for the event loop
+between batches would halve its rate (journal/1803). Nothing runs once the cache has expired.
 """
 
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
@@ -17,7 +19,7 @@ from splittune.inference.token_table import TokenTable
 from splittune.inference.word_search import SearchResult, TokenTree, WordSearch
 from splittune.job.settings import JobSettings
 from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest
-from splittune.protocol.messages import RefusalCause, RejectionCause
+from splittune.protocol.messages import RefusalCause, RejectionCause, WeightKind
 from splittune.protocol.status import CompletionMetrics
 from splittune.replication.member import Member
 from splittune.server.admission.rate_limits import TokenBucket
@@ -31,6 +33,7 @@ _BURST_SECONDS = 20.0  # Of that share. New searches get the first half, so that
 _MAX_BATCH_ROW_COUNT = 64  # Unless it has one request. More gain no speed, and delay the first tasks.
 _MAX_QUEUED_ROW_COUNT = 512  # For new searches. Twice as many for the others.
 _MAX_WAIT_ROUND_FRACTION = 0.3  # Of `pool.target_round_seconds`, which grows with the model.
+_MAX_RUN_SECONDS = 0.2  # Catching up waits until no version is held.
 _READ_INTERVAL_SECONDS = 0.01  # Each linearizable read asks etcd and the other members.
 _RETRY_SECONDS = 0.5
 _CONCURRENT_RETRY_SECONDS = 0.1
@@ -44,6 +47,23 @@ class _Task:
     rows: list[Row]
     reply: asyncio.Future[Candidates | Exception]
     queue_time: float = 0.0
+    ledger_version: int = 0  # When it was queued.
+
+
+@dataclass
+class _Run:
+    """Consecutive batches on the same weights."""
+
+    kind: WeightKind | None  # As requested.
+    ledger_version: int  # This and the next precede the selection of the weights.
+    start_time: float
+    should_stop: bool = False
+    is_abandoned: bool = False  # The weights may have changed under the batch in progress.
+
+    def accepts_task(self, task: _Task) -> bool:
+        """A task that was queued after a later commit may need later weights."""
+        is_current = task.queue_time <= self.start_time or task.ledger_version == self.ledger_version
+        return is_current and task.request.weights is self.kind
 
 
 class CompletionService:
@@ -73,7 +93,9 @@ class CompletionService:
         self._current_ledger = SharedCall(member.wait_until_current, _READ_INTERVAL_SECONDS)
         self._cache = PromptCache(settings.architecture.hidden_size, decoder.row_size_bytes)
         self._admitted_tasks: dict[int, _Task] = {}  # By device key.
-        self._queue: deque[_Task] = deque()
+        # Continued searches come first, so that an overload delays only new ones. The thread pops the tasks.
+        self._continued_tasks, self._new_tasks = deque[_Task](), deque[_Task]()
+        self._abandoned_run: asyncio.Future[None] | None = None
         self._worker: asyncio.Task[None] | None = None
         self._expiry_timer: asyncio.TimerHandle | None = None
 
@@ -119,7 +141,7 @@ class CompletionService:
         now, row_count = time.monotonic(), sum(len(task.rows) for task in self._admitted_tasks.values())
         if is_continued:
             return row_count >= 2 * _MAX_QUEUED_ROW_COUNT
-        wait_seconds = now - self._queue[0].queue_time if self._queue else 0.0
+        wait_seconds = max((now - task.queue_time for task in self._new_tasks.copy()), default=0.0)
         return (
             row_count >= _MAX_QUEUED_ROW_COUNT
             or wait_seconds > _MAX_WAIT_ROUND_FRACTION * self._settings.pool.target_round_seconds
@@ -131,16 +153,19 @@ class CompletionService:
         return build_refusal(cause, mean_retry_seconds)
 
     def _queue_task(self, task: _Task) -> None:
-        task.queue_time = time.monotonic()
+        task.queue_time, task.ledger_version = time.monotonic(), self._member.ledger.version
         if task.request.front_id:
             self._cache.store_rows(
                 task.device_key, task.request.front_id, task.tree, task.rows, task.queue_time
             )
-        self._queue.append(task)
+        self._get_queue(task).append(task)
         if self._worker is None or self._worker.done():
             self._worker = asyncio.create_task(self._run_batches())
         if self._expiry_timer is None:
             self._schedule_expiry()
+
+    def _get_queue(self, task: _Task) -> deque[_Task]:
+        return self._new_tasks if task.request.previous_version is None else self._continued_tasks
 
     def _schedule_expiry(self) -> None:
         def expire_entries() -> None:
@@ -154,74 +179,103 @@ class CompletionService:
         self._expiry_timer = asyncio.get_running_loop().call_later(MAX_IDLE_SECONDS, expire_entries)
 
     async def _run_batches(self) -> None:
-        while self._queue:
+        while self._continued_tasks or self._new_tasks:
             await asyncio.sleep(self._core_seconds.get_delay_seconds(time.monotonic()))
-            tasks = self._take_batch()
+            kind = (self._continued_tasks or self._new_tasks)[0].request.weights
+            create_run = partial(_Run, kind, self._member.ledger.version, time.monotonic())
             try:
-                replies = await self._selector.run_on_weights(
-                    tasks[0].request.weights, partial(self._compute_batch, tasks)
-                )
+                await self._selector.run_on_weights(kind, partial(self._start_run, create_run))
             except Exception as error:  # Each request's handler converts it to a response, or logs it.
-                replies = [error] * len(tasks)
-            for task, reply in zip(tasks, replies, strict=True):
-                del self._admitted_tasks[task.device_key]
-                task.reply.set_result(reply)
+                await self._wait_for_abandoned_run()
+                for task in self._take_batch(create_run()):
+                    self._finish_task(task, error)
 
-    def _take_batch(self) -> list[_Task]:
-        """Return the oldest task, and the next ones that select the same weights."""
-        tasks = [self._queue.popleft()]
-        row_count = len(tasks[0].rows)
-        for task in list(self._queue):
-            if task.request.weights is tasks[0].request.weights:
-                if (row_count := row_count + len(task.rows)) > _MAX_BATCH_ROW_COUNT:
+    async def _start_run(self, create_run: Callable[[], _Run], weights: SelectedWeights) -> bool:
+        run, loop = create_run(), asyncio.get_running_loop()
+        await self._wait_for_abandoned_run()
+        future = loop.run_in_executor(self._executor, self._compute_run, run, weights, loop)
+        try:
+            await asyncio.shield(future)
+        except asyncio.CancelledError:
+            run.should_stop = run.is_abandoned = True
+            self._abandoned_run = future
+            raise
+        return True
+
+    async def _wait_for_abandoned_run(self) -> None:
+        """Return once its thread has ended, and its last batch is queued again."""
+        if self._abandoned_run is not None:
+            await asyncio.shield(asyncio.gather(self._abandoned_run, return_exceptions=True))
+            self._abandoned_run = None
+
+    def _take_batch(self, run: _Run) -> list[_Task]:
+        tasks, row_count = list[_Task](), 0
+        for queue in (self._continued_tasks, self._new_tasks):
+            while queue and (not tasks or row_count + len(queue[0].rows) <= _MAX_BATCH_ROW_COUNT):
+                if not run.accepts_task(queue[0]):
+                    run.should_stop = True
                     break
-                self._queue.remove(task)
-                tasks.append(task)
+                tasks.append(queue.popleft())
+                row_count += len(tasks[-1].rows)
         return tasks
 
-    async def _compute_batch(
-        self, tasks: list[_Task], weights: SelectedWeights
-    ) -> list[Candidates | Exception]:
-        start_seconds = self._metrics.core_seconds
-        try:
-            results = await asyncio.wrap_future(self._executor.submit(self._run_searches, tasks, weights))
-        except BaseException:  # After a cancellation, the thread reads weights that are changing.
-            self._executor.submit(_invalidate_rows, tasks)
-            raise
-        finally:
-            self._core_seconds.consume(self._metrics.core_seconds - start_seconds, time.monotonic())
+    def _compute_run(self, run: _Run, weights: SelectedWeights, loop: asyncio.AbstractEventLoop) -> None:
+        """Runs on the thread."""
+        position_count = self._settings.device.max_step_tokens
+        while not run.should_stop and (tasks := self._take_batch(run)):
+            start_seconds, results = time.thread_time(), None
+            try:
+                searches = [
+                    (
+                        task.rows,
+                        WordSearch(
+                            self._table, task.tree, task.request.goal, task.request.word_count, position_count
+                        ),
+                    )
+                    for task in tasks
+                ]
+                results = self._decoder.run_searches(weights.tensors, weights.key, searches)
+            finally:
+                core_seconds = time.thread_time() - start_seconds
+                loop.call_soon_threadsafe(self._finish_batch, run, weights, tasks, results, core_seconds)
+            if time.monotonic() > run.start_time + _MAX_RUN_SECONDS:
+                return
+
+    def _finish_batch(
+        self,
+        run: _Run,
+        weights: SelectedWeights,
+        tasks: list[_Task],
+        results: list[SearchResult | None] | None,
+        core_seconds: float,
+    ) -> None:
+        """Answer tasks, or queue them again if the batch has failed."""
+        self._metrics.core_seconds += core_seconds
         self._metrics.batch_count += 1
-        return [
-            build_rejection(RejectionCause.INVALID_PAYLOAD, "activations produce non-finite logits")
-            if result is None
-            else Candidates(
-                candidates=result.candidates,
-                extensions=result.extensions,
-                version=weights.version,
-                weights=weights.kind,
-                is_pinned=weights.is_pinned,
-            )
-            for result in results
-        ]
+        self._core_seconds.consume(core_seconds, time.monotonic())
+        if self._core_seconds.get_delay_seconds(time.monotonic()):
+            run.should_stop = True
+        if results is None or run.is_abandoned:
+            for task in reversed(tasks):
+                for row in task.rows:
+                    row.weights_key = None
+                self._get_queue(task).appendleft(task)
+            return
+        for task, result in zip(tasks, results, strict=True):
+            self._finish_task(task, _build_reply(result, weights))
 
-    def _run_searches(self, tasks: list[_Task], weights: SelectedWeights) -> list[SearchResult | None]:
-        start_seconds, position_count = time.thread_time(), self._settings.device.max_step_tokens
-        searches = [
-            (
-                task.rows,
-                WordSearch(
-                    self._table, task.tree, task.request.goal, task.request.word_count, position_count
-                ),
-            )
-            for task in tasks
-        ]
-        try:
-            return self._decoder.run_searches(weights.tensors, weights.key, searches)
-        finally:
-            self._metrics.core_seconds += time.thread_time() - start_seconds
+    def _finish_task(self, task: _Task, reply: Candidates | Exception) -> None:
+        del self._admitted_tasks[task.device_key]
+        task.reply.set_result(reply)
 
 
-def _invalidate_rows(tasks: list[_Task]) -> None:
-    for task in tasks:
-        for row in task.rows:
-            row.weights_key = None
+def _build_reply(result: SearchResult | None, weights: SelectedWeights) -> Candidates | Exception:
+    if result is None:
+        return build_rejection(RejectionCause.INVALID_PAYLOAD, "activations produce non-finite logits")
+    return Candidates(
+        candidates=result.candidates,
+        extensions=result.extensions,
+        version=weights.version,
+        weights=weights.kind,
+        is_pinned=weights.is_pinned,
+    )
