@@ -167,37 +167,57 @@ def _multiply_panel(
         panel += count_panel_rows(depth, inputs.element_type) * panel_stride
 
 
+@compile_inline
+def _multiply_depth_block(
+    passes: tuple[PassOperands, PassOperands],
+    depth_start: int,
+    column: int,
+    panels: tuple[int, int],
+    bias: int,
+) -> None:
+    """Compute one panel of each pass that has inputs. panels has its address, and that of a later one."""
+    (plus, difference), (panel, next_panel) = passes, panels
+    indexes = range(0 if plus.inputs.address else 1, 2 if difference.inputs.address else 1)
+    block_depth = min(DEPTH_BLOCK_SIZE, plus.inputs.column_count - depth_start)
+    prefetch_bytes = get_weights_size(block_depth, PANEL_WIDTH, plus.inputs.element_type) // len(indexes)
+    for index in indexes:
+        inputs, addend, outputs = passes[index]
+        addend = outputs if depth_start else addend
+        addend = slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend
+        _multiply_panel(
+            PassOperands(inputs, addend, slice_columns(outputs, column, PANEL_WIDTH)),
+            depth_start,
+            panel,
+            bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
+            index == 0,
+            (next_panel + (index - indexes.start) * prefetch_bytes, prefetch_bytes),
+        )
+
+
 @compile_kernel
 def multiply_passes(
     weights: int, bias: int, plus: PassOperands, difference: PassOperands, columns: tuple[int, int]
 ) -> None:
-    """See `dispatch.multiply_passes`. The outputs of plus also get the weights' terms."""
+    """See `dispatch.multiply_passes`. The outputs of plus also get the weights' terms.
+
+    A sweep over the columns covers one depth block. The last also covers any partial block after it, whose
+    own sweep would take little more than the time to fetch the outputs again (journal/1881).
+    """
     depth, width, element_type = plus.inputs.column_count, plus.outputs.column_count, plus.inputs.element_type
-    (start, stop), panel = columns, weights + get_panel_offset(depth, width, 0, columns[0], element_type)
-    passes = range(0 if plus.inputs.address else 1, 2 if difference.inputs.address else 1)
-    for depth_start in range(0, depth, DEPTH_BLOCK_SIZE):
-        block_depth = min(DEPTH_BLOCK_SIZE, depth - depth_start)
-        panel_bytes = get_weights_size(block_depth, PANEL_WIDTH, element_type)
-        prefetch_bytes, next_depth = panel_bytes // len(passes), depth_start + DEPTH_BLOCK_SIZE
+    (start, stop), sweep_start = columns, 0
+    while sweep_start < depth:
+        sweep_stop = depth if depth - sweep_start < 2 * DEPTH_BLOCK_SIZE else sweep_start + DEPTH_BLOCK_SIZE
         for column in range(start, stop, PANEL_WIDTH):
-            next_panel = panel + panel_bytes
-            if column + PANEL_WIDTH >= stop and next_depth < depth:
-                next_panel = weights + get_panel_offset(depth, width, next_depth, start, element_type)
-            elif column + PANEL_WIDTH >= stop and stop < width:  # Only for prefetching.
-                next_panel = weights + get_panel_offset(depth, width, 0, stop, element_type)
-            for index in passes:
-                inputs, addend, outputs = difference if index else plus
-                addend = outputs if depth_start else addend
-                addend = slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend
-                _multiply_panel(
-                    PassOperands(inputs, addend, slice_columns(outputs, column, PANEL_WIDTH)),
-                    depth_start,
-                    panel,
-                    bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
-                    index == 0,
-                    (next_panel + (index - passes.start) * prefetch_bytes, prefetch_bytes),
-                )
-            panel = next_panel
+            for depth_start in range(sweep_start, sweep_stop, DEPTH_BLOCK_SIZE):
+                next_depth, next_column = depth_start, column + PANEL_WIDTH
+                if next_column >= stop and sweep_stop < depth:
+                    next_depth, next_column = sweep_stop, start
+                elif next_column >= stop and stop < width:
+                    next_depth = depth_start - sweep_start
+                panel = weights + get_panel_offset(depth, width, depth_start, column, element_type)
+                next_panel = weights + get_panel_offset(depth, width, next_depth, next_column, element_type)
+                _multiply_depth_block((plus, difference), depth_start, column, (panel, next_panel), bias)
+        sweep_start = sweep_stop
 
 
 @compile_kernel
