@@ -29,6 +29,32 @@ the next block's rows, one pass or half of the rows at a time, gradient blocks o
 In the bare loop (`experiments/precision/avx2_loops.py`), 4 words an iteration were 4 to 9% faster than 16. In the engine's products, 4 and **8** words gained 1 to 2%.
 Columns as memory operands (3 x 4 registers), Winograd's pairs and integer broadcasts added nothing.
 
+## A partial depth block
+
+SmolLM2's width of 576 is a depth block and 64 values. Those had their own sweep over the outputs, which fetched them from the L3 cache again for an eighth of the work. Multiplying them
+with each panel of the block before made a product of 576 x 3,072 11% faster, and SmolLM2's round 2.6%. Other shapes are within 1.5%, and the bits are the same.
+
+## Against 4c1d67b
+
+CPU time of a member's whole round, with its share of the optimizer, on 4 threads of a Zen 5 whose other cores were overloaded. Each of three runs has the median ratio of 7 or 9 alternating rounds.
+
+| Model; instructions | Tokens | Ratios | Target |
+|---|---|---|---|
+| Reference; VNNI | 8,761 | **1.71; 1.70; 1.68** | 1.75, then 2 |
+| Reference; AVX2 only | 8,761 | **1.56; 1.48; 1.55** | 1.6 |
+| SmolLM2-135M; VNNI, before the last change | 2,357 | **1.53; 1.51; 1.54** | 1.6 |
+
+The ratio is lower than Zen 4's 1.74 to 1.78 (1622), probably because a busy sibling slows the pairs but hardly the float32 loop. Single rounds ranged from 1.32 to 1.99 with VNNI.
+
+`splittune bench --servers 1 --server-cores 8 --compare-stock --duration-seconds 6` alternated on an idle Zen 3 virtual machine of 32 cores with AVX2 only, whose host was shared:
+
+| Commit | Steps/s | Over stock Transformers, which ran at 67 to 101 steps/s |
+|---|---|---|
+| 4c1d67b | 135; 103; 121 | 1.64; 1.23; 1.19 |
+| e771290f | 201; 170; 212 | 2.22; 2.44; 3.28 |
+
+The medians' ratio is **1.67**, against a target of 1.7, and the pairs' are 1.49, 1.66 and 1.75. The target of 2.2 times stock is met. No Intel CPU was available.
+
 ## What remains
 
 A member of 24 on Zen 5, with 8,761 tokens a round: 2.6 to 2.8 s of CPU time.
