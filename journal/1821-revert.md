@@ -42,3 +42,32 @@ Only the chosen ones were built.
 - **Rehearsal.** A teacher from an undone version would teach the damage again, so it is dropped. Teachers from the checkpoint's ancestors stay.
 - **Tickets** stay valid: an upload does not depend on the back, and the version rises.
 - **`verify`** assumed that equal step counts mean equal weights. It now follows the reverts to the last step that has trained a read's weights.
+
+## The pause
+
+`benchmarks.pool.revert_pause` with the load generator. The servers, three etcd members and the fleet shared four cores, and the machine's load average was 27 to 90 on
+32 cores, with other writers on its disk. An interval is the time between the first acks of two rounds. The target is two rounds.
+
+| Model and pool | Next round | Reverts | Longest interval of each | Median and longest without a command | The command |
+|---|---|---|---|---|---|
+| Reference, 3 servers of 1 thread, 40 steps/s | Waits for the commit | 13 in 3 runs | 0.70 to 1.17 s | 0.64 s, 0.84 s | 5 to 9 s |
+| | **Overlaps** | 5 | 0.80 to 0.96 s | 0.65 s, 0.80 s | 6 to 10 s |
+| Reference, 1 server of 3 threads, 30 steps/s | Waits | 5 | 0.89 to 1.02 s | 0.15 s, 0.94 s | 2 to 3 s |
+| SmolLM2-135M (127M trained), 1 server of 3 threads, 5 steps/s | Waits | 2 | 6.3 and 6.5 s | 1.2 to 1.7 s, 3.4 s | 39 and 60 s |
+| | **Overlaps** | 1 | 5.3 s | 2.0 s, 3.1 s | 55 s |
+
+No revert ended an epoch, and every ack of the reference model came within 2 s. Every interval is below two target rounds, which are 1.4 s and 7.8 s. It is not below two
+actual rounds where those are short: the revert's round writes 8 bytes a weight to the log, whatever the load. One server holds every tile, and each of 24 a sixth; that was not measured.
+`set` took 0.3 to 2 s with the reference model, and its intervals were those without a command.
+
+At first the next round waited for the revert's commit, like any round after a command. A trace of the larger model showed 3.3 s for the log, followed by 2.7 s for that round.
+It now computes on the staged replacements, since a revert changes nothing that admission reads. The coordinator's ledger can then lack a revert, so it drops any further one
+until it has applied the first. The reference runs differ by less than their spread, so the gain rests on that trace. Populating the mapping in advance would save 0.1 s a gigabyte, and was left out.
+
+The saved checkpoint was 1 to 10 versions older than the revert's parent.
+
+## Faults
+
+`python -m tests.simulation.schedules FIRST COUNT --steering` adds an operator who sets a rate, reverts, undoes and deletes the checkpoints, with duplicates and with members that lack
+the replacements. 474 schedules with 2,021 reverts passed before the overlap, and 100 with 206 reverts after it. Without the option, 48 sampled seeds give the same acks, versions
+and fault counts as before.

@@ -90,6 +90,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1380 Generations of checkpoints](1380-generations-of-checkpoints.md)
 - [1820 Changing settings in a running pool](1820-live-settings.md)
 - [1821 Reverting to a checkpoint](1821-revert.md)
+- [1822 The size of `replication/`](1822-the-size-of-replication.md)
 - [1660 Relayed heartbeats, and joins that share an epoch](1660-relayed-heartbeats.md)
 - [1661 Polling etcd for changes only](1661-polling-only-changes.md)
 - [1662 Commits during an election of etcd's leader](1662-commits-during-an-election.md)
