@@ -42,9 +42,11 @@ CPU time of a member's whole round, with its share of the optimizer, on 4 thread
 |---|---|---|---|
 | Reference; VNNI | 8,761 | **1.71; 1.70; 1.68** | 1.75, then 2 |
 | Reference; AVX2 only | 8,761 | **1.56; 1.48; 1.55** | 1.6 |
-| SmolLM2-135M; VNNI, before the last change | 2,357 | **1.53; 1.51; 1.54** | 1.6 |
+| SmolLM2-135M; VNNI, before the last change | 2,357 | 1.53; 1.51; 1.54 | |
+| The same, at b4d06fa7 | 2,357 | **1.56; 1.48; 1.65** | 1.6 |
 
-The ratio is lower than Zen 4's 1.74 to 1.78 (1622), probably because a busy sibling slows the pairs but hardly the float32 loop. Single rounds ranged from 1.32 to 1.99 with VNNI.
+The ratio is lower than Zen 4's 1.74 to 1.78 (1622), probably because a busy sibling slows the pairs but hardly the float32 loop. Single rounds ranged from 1.29 to 1.99 with VNNI.
+The first three rows are of e771290f. At b4d06fa7, the reference model's round takes 1.1% longer, probably because the minus pass's sum with the plus pass became its own instruction (1771).
 
 `splittune bench --servers 1 --server-cores 8 --compare-stock --duration-seconds 6` alternated on an idle Zen 3 virtual machine of 32 cores with AVX2 only, whose host was shared:
 
