@@ -275,6 +275,29 @@ def test_unreachable_addresses_are_forgotten(secrets):
     asyncio.run(run_scenario())
 
 
+def test_message_that_expires_during_a_handshake_does_not_end_the_new_connection(secrets, monkeypatch):
+    authenticate, connections = Authenticator.authenticate_outbound, []
+
+    def authenticate_slowly(authenticator, connection):
+        connections.append(connection)
+        key = authenticate(authenticator, connection)
+        time.sleep(0.6)
+        return key
+
+    async def run_scenario():
+        async with (
+            RecordingNetwork(secrets, stall_timeout_seconds=0.5) as source,
+            RecordingNetwork(secrets) as destination,
+        ):
+            while not destination.messages and len(connections) < 3:
+                source.send(destination.address, b"heartbeat")
+                await asyncio.sleep(0.02)
+            assert destination.messages and source.dropped_message_count
+
+    monkeypatch.setattr(Authenticator, "authenticate_outbound", authenticate_slowly)
+    asyncio.run(run_scenario())
+
+
 @pytest.mark.parametrize("address", ["", "no-port", "a" * 64 + ":8444", "server-4..example:8444", "[::1:1"])
 def test_message_to_an_invalid_address_is_dropped_with_one_warning(secrets, address, caplog):
     async def run_scenario():

@@ -137,6 +137,7 @@ class Sender:
                     await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 continue
             self._logged_failure, probe_count = "", 0
+            self._drop_expired_messages()  # An expired one would end this connection (journal/bugs/1863).
             with connection:
                 try:
                     await self._write_messages(connection, key)
