@@ -18,7 +18,7 @@ from splittune.common.machine import list_usable_cores
 from splittune.device import Device, DeviceOptions, FrontRuntime
 from splittune.emulation.pool.local_pool import LocalPool
 from splittune.job.settings import JobDirectory
-from splittune.model.weight_arrays import WeightArrays, load_front_arrays
+from splittune.model.weight_arrays import WeightArrays, load_base_arrays
 from splittune.notes.reader import Note
 
 _OPTIONS = DeviceOptions(sync_writes=False, snapshot_interval_steps=None)
@@ -60,9 +60,9 @@ class PoolTraining:
 
     @property
     def weights(self) -> WeightArrays:
-        """The unsplit model that `export` would return, with the base front."""
+        """The unsplit model that `export` would return, with the base front. Adapters are not merged."""
         back = safetensors.numpy.load(self.client.download_checkpoint().safetensors)
-        return load_front_arrays(self._pool.job) | back
+        return load_base_arrays(self._pool.job) | back
 
     def train_until(self, token_count: int, site: str | None = None) -> None:
         """Start the devices of site, or all, and stop them once token_count tokens are acked."""
