@@ -32,7 +32,7 @@ A member has only 1,000 tokens here, so sampling noise limits the learning, and 
 
 ## Both, on the reference model
 
-Two runs continued 1900's run from its state at 13M tokens, for 17 rounds of 10,000 steps. That is twice the average's time constant.
+Two runs continued 1900's run from its state at 13M tokens, for 17 rounds of 10,000 steps. That is over twice the average's time constant.
 
 | Variant | At 18.6M tokens |
 |---|---|

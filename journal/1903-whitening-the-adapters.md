@@ -32,6 +32,7 @@ With rank 16 and rounds of 8,192 tokens, PyTorch gave 32.9 (3.63) without whiten
 |---|---|---|---|
 | Pythia-70m, 330,000 tokens | 36.4 (3.37) | 33.6 (3.59) | 34.6 (3.50) |
 | 1M | 40.2 (3.09) | | 38.4 (3.22) |
+| 2M | 42.2 (2.95) | | 40.1 (3.08) |
 | Pythia-160m, 330,000 tokens | 39.7 (3.13) | 36.1 (3.38) | 38.8 (3.15) |
 | Pythia-70m, 100,000 tokens in rounds of 1,024 | | 32.5 (3.69) | 32.9 (3.64); at 4e-3, 32.7 (3.67) |
 
@@ -48,3 +49,8 @@ The exchange and the stored state keep their formats and sizes. Pythia-1.4b's di
 | Rank 128 as the advice | It needs 7.8 GiB instead of 7.2, so it does not fit a machine of 8 GiB. |
 
 **Wrong guesses.** Whitening was expected to allow a higher rate; it does not. Either half of it was expected to give about half of the gain, and int4's rounding to undo it.
+
+## On a pool
+
+One server trained Pythia-70m with rank 64 and `--heldout`, for 40,000 tokens of MaintNorm from 24 real devices and then 80,000 of Banking77. Rehearsal began 12 rounds after the change, and generated 27,000 tokens.
+MaintNorm's accuracy on 400 held-out notes fell from 52.1 to 47.0, and the held-out curve, which samples 256 of them, showed 52.0 and 47.1. No run without rehearsal was made. `prepare` took 2.1 minutes for Pythia-1.4b on two busy cores.

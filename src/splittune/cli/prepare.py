@@ -178,8 +178,8 @@ def _print_summary(job: "JobDirectory", *, as_json: bool) -> None:
         trained_text = f"adapters of rank {rank} and the vectors, {trained_count / 1e6:,.1f}M parameters"
     elif back_parameter_count >= MIN_ADAPTER_BACK_SIZE:
         trained_text += (
-            f"; at this size, --adapter-rank {RECOMMENDED_ADAPTER_RANK} gives faster acks in less memory "
-            "(docs/sizing.md)"
+            f"; at this size, --adapter-rank {RECOMMENDED_ADAPTER_RANK} gives faster acks in less memory, "
+            "but learns less (docs/sizing.md)"
         )
     bundle_bytes = sum(path.stat().st_size for path in job.bundle_directory.iterdir())
     if as_json:
