@@ -10,4 +10,7 @@ The estimate includes 1.2 GiB for 4,096 connections that stall in their TLS hand
 | Give the connections all memory beyond the estimate | The estimate without them was 0.2 GiB below the measured peak, so nothing would be left. |
 | **Allow 1,024 only on a machine below the estimate** | Nothing changes for a machine that was accepted before. |
 
-The reserve for 1,024 is 350 MiB, so the job's minimum is 7.2 GiB, with the whitening directions of 1903.
+The reserve for 1,024 is 350 MiB. That gave a minimum of 7.2 GiB, with the whitening directions of 1903.
+
+**That was too low.** One server of that job, with 8 threads on two cores, had 6.96 GiB after its warm-up, and 7.06 from 62 to 90 rounds of about 290 tokens and through a backup's download. With the reserve, that is 7.4 GiB.
+The missing 0.2 GiB was not traced, and is now a term of an adapter job's estimate. No server ran under a memory limit, or with full rounds and a flood of connections.

@@ -34,7 +34,11 @@ With rank 16 and rounds of 8,192 tokens, PyTorch gave 32.9 (3.63) without whiten
 | 1M | 40.2 (3.09) | | 38.4 (3.22) |
 | 2M | 42.2 (2.95) | | 40.1 (3.08) |
 | Pythia-160m, 330,000 tokens | 39.7 (3.13) | 36.1 (3.38) | 38.8 (3.15) |
+| 610,000 | 41.8 (2.96) | | 40.9 (3.01) |
 | Pythia-70m, 100,000 tokens in rounds of 1,024 | | 32.5 (3.69) | 32.9 (3.64); at 4e-3, 32.7 (3.67) |
+
+**The gap to every weight is 0.9 points on Pythia-160m, and 2.0 on Pythia-70m,** where the target is still missed. Tuned full training is up to 0.9 points further ahead, so the target is not shown on Pythia-160m either.
+The gap shrinks with the model's size, but Pythia-1.4b's accuracy was not measured with whitening, nor were the scalars' errors or any other rank.
 
 ## Decision
 
@@ -46,7 +50,7 @@ The exchange and the stored state keep their formats and sizes. Pythia-1.4b's di
 | Directions from the user's notes | About 0.35 points, but `prepare` has notes only when it trims the vocabulary, and every server would store values derived from them. Notes that the model generates are the next thing to try. |
 | A quarter of all directions | About 0.3 points, for 500 MB at Pythia-1.4b. |
 | Merging at intervals | It learned less (1720), and the state would again be 4.8 GB. |
-| Rank 128 as the advice | It needs 7.8 GiB instead of 7.2, so it does not fit a machine of 8 GiB. |
+| Rank 128 as the advice | It needs 8.1 GiB instead of 7.4, so it does not fit a machine of 8 GiB. |
 
 **Wrong guesses.** Whitening was expected to allow a higher rate; it does not. Either half of it was expected to give about half of the gain, and int4's rounding to undo it.
 

@@ -35,6 +35,7 @@ ANONYMOUS_CONNECTION_BYTES = 1200 << 20
 LOW_MEMORY_ANONYMOUS_CONNECTION_BYTES = 350 << 20  # The same for 1,024; see `ServerCost.memory_bytes`.
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
+_ADAPTER_MARGIN_BYTES = 256 << 20  # What the other terms lack of a measured peak (journal/1902).
 _DEFAULT_THREAD_COUNT = 8
 _ROUND_TOKEN_COUNT = 4096  # A fast server of a small model takes more.
 _ACTIVATION_BYTES_PER_FEATURE = 2  # For each token, and each input or output of a matrix.
@@ -157,6 +158,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + _FLOAT32_BASE_BYTES * head_weight_count
         + _ACTIVATION_PADDING * min(max_activation_bytes, _ROUND_TOKEN_COUNT * token_bytes)
         + thread_count * estimate_scratch_bytes(settings, row_count)
+        + (_ADAPTER_MARGIN_BYTES if training.get_adapter_rank() else 0)
     )
     max_row_count = _MICROBATCH_ROW_COUNT + settings.device.max_step_tokens
     max_memory_bytes = (
