@@ -20,7 +20,7 @@ Only the chosen one was built; the first two figures are sizes, not measurements
 
 The rounds' packed int16 copy holds the live weights, often of a version that has not committed, and completions use the committed average. Packing the
 average again would add 2.4 GB at 1.4B parameters, and a repacking for each version. So a new product reads the row-major float32 arrays in place, 8 rows of weights against
-3 tokens, while the version is held for one batch. Frozen matrices of adapter jobs exist only packed, and use the rounds' product.
+3 tokens, while the version is held. Frozen matrices of adapter jobs exist only packed, and use the rounds' product.
 
 The whole pass is one call without the GIL, because a low-priority thread that takes the GIL for each NumPy call also delays the event loop.
 One Zen 5 core, the reference back, with other work on the machine, including the search's Python:

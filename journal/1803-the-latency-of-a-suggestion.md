@@ -1,7 +1,7 @@
 # The latency of a suggestion
 
 `benchmarks/pool/completions.py` with a round trip of 40 ms. The rows below ran on a machine with a load of 40 to 75 on 32 cores, and the typists' two cores were nearly
-saturated, so compare only within a table. [The manual](../docs/completions.md) has the figures of a quiet machine.
+saturated, so compare only within a table. [The manual](../docs/completions.md) has the final figures.
 
 ## The front end
 
@@ -21,11 +21,27 @@ With 6 cores, 300 steps/s and 75 words/s, the thread got about half of a core wh
 |---|---|---|---|
 | 1 | 10 | 78 ms | 85% |
 | 2, which divide each batch | 10 | 80 ms | 86% |
-| 1 | 0 | 59 ms | 96% |
+| 1 | 0 (chosen) | 59 ms | 96% |
 | 2 | 0 | 72 ms | 89% |
 
 Dividing gains nothing: a batch waits for its slower part, and each part reads all weights (`experiments/removed/divided_completion_batches.patch`).
 Copying a batch's inputs in one NumPy call, instead of releasing the GIL for each row, gave no gain beyond the noise.
+
+[0230](0230-review-of-slow-members-and-history.md) chose niceness 10 when a burst could take 10 s of a core. The same CPU time is taken from training either way, and it is now at most 2.5 s for each of the server's threads.
+
+Batches of 64 rows instead of 256 lowered a request's mean from 50 to 41 ms in one pair of runs: above 12 rows a batch gains no speed, and its first request waits for its last.
+
+At first the event loop selected the weights for every batch. With 300 words/s offered, the model then answered 44 a second, fewer than at 75: the thread was idle for half of the time, and
+admitted searches queued behind new ones until the version changed under them. The thread now takes batch after batch, continued searches first, and the same run answered 89.
+
+Each commit makes every search in progress compute its rows again. That is the tail of the latency, and the price of probabilities from one version.
+
+A packed int16 copy of a small model's average was measured with the adapters' product at rank 1, and not built. The usual batch has about 20 rows, and packing both copies of a version takes 26 ms.
+
+| Rows | 3 | 12 | 24 | 48 |
+|---|---|---|---|---|
+| float32 in place, ms of CPU | 4.3 | 5.7 | 8.8 | 15.5 |
+| Packed int16 | 4.6 | 5.8 | 6.8 | 9.1 |
 
 ## The device
 
