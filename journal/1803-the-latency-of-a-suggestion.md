@@ -43,6 +43,9 @@ A packed int16 copy of a small model's average was measured with the adapters' p
 | float32 in place, ms of CPU | 4.3 | 5.7 | 8.8 | 15.5 |
 | Packed int16 | 4.6 | 5.8 | 6.8 | 9.1 |
 
+In later stages of one run, the model had trained on the repeated load for minutes, and a search averaged 85 rows instead of 27. With 300 words/s offered it then answered only 31.
+The probable cause is a word that never ends, which was followed up to the row limit with a round trip for each row. A search now ends 10 tokens from the prompt.
+
 ## The device
 
 BLAS repacks the weights for every matrix product, which dominates with few rows. The front's products on one core, from memory, in ms:

@@ -12,7 +12,7 @@ import pytest
 from splittune.inference import word_search
 from splittune.inference.token_table import Selection, TokenTable
 from splittune.inference.word_search import TokenTree, WordSearch
-from splittune.protocol.completions import MAX_SEARCH_ROW_COUNT, Goal
+from splittune.protocol.completions import Goal
 from tests.support.models import VOCABULARY_SIZE, build_tokenizer
 
 TEXTS = [b"", b" ", b" a", b" ab", b" abc", b"a", b"b", b"bc", b"c\n", b"\xc3", b"\xa4"]
@@ -113,9 +113,9 @@ def test_drafts_save_levels_and_change_no_result():
     assert drafted == expected and (len(row_counts), len(drafted_counts)) == (3, 1)
 
 
-def test_search_for_a_word_without_an_end_stops_at_the_row_limit():
+def test_search_for_a_word_without_an_end_stops_after_few_levels():
     candidates, row_counts = run_search([5], Goal.WORDS, compute=lambda _: np.eye(len(TEXTS))[5])
-    assert candidates == [] and row_counts[-1] == 2 + MAX_SEARCH_ROW_COUNT
+    assert candidates == [] and len(row_counts) == 1 + word_search.MAX_DISTANCE
 
 
 def test_byte_level_tokens_spell_their_text():

@@ -19,9 +19,10 @@ from splittune.protocol.completions import Candidate, Goal, get_max_row_count
 
 _WHITESPACE = re.compile(rb"\s")
 _MAX_RESPELLED_BYTES = 24  # Text without spaces, such as Chinese, is one long word.
-# These three trade round trips and rows for accuracy (journal/1801).
+# These trade round trips and rows for accuracy (journal/1801).
 # Of a branch that is extended, given the typed bytes, by its parent's distance from the prompt's rows.
 MIN_PROBABILITIES = (0.001, 0.001, 0.03, 0.1)
+MAX_DISTANCE = 10  # Otherwise a word that never ends would take a round trip for every free row.
 EXTRA_BRANCH_COUNT = 3  # A level has this many more rows than the search needs words.
 MIN_ADVANTAGE = 3.0  # A branch is extended if it is this many times as likely as the result's last word.
 
@@ -126,6 +127,8 @@ class WordSearch:
 
         def is_promising(branch: Branch) -> bool:
             probability, distance = branch.probability * scale, self._distances[branch.parent_index]
+            if distance >= MAX_DISTANCE:
+                return False
             if not scale or (not candidates and branch is branches[0]):
                 return True
             if self._goal is not Goal.WORDS:
