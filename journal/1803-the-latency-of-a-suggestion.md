@@ -3,6 +3,9 @@
 `benchmarks/pool/completions.py` with a round trip of 40 ms. The rows below ran on a machine with a load of 40 to 75 on 32 cores, and the typists' two cores were nearly
 saturated, so compare only within a table. [The manual](../docs/completions.md) has the final figures.
 
+**The aim of 100 words a second with a p90 of 300 ms is missed.** Five runs on 8 cores answered 85, 95, 87, 95 and 63 a second, with a p90 of 622, 480, 490, 379 and 815 ms; the last two
+have the limit of 10 tokens. The thread computes for only about 0.6 of a core when it is saturated. Whether the GIL or the scheduler takes the rest was not determined.
+
 ## The front end
 
 The first version used the relay for infrequent requests. Under load, the front end runs its event loop in batches of 20 ms, and a relayed request needs several of them.
