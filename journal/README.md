@@ -292,6 +292,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0401 The audit for release 0.3.0](0401-audit-for-release-0-3-0.md)
 - [0460 A review of row sampling, AMX and the last changes to the rounds](0460-review-of-row-sampling-amx-and-the-last-round-changes.md)
 - [0461 The final audit of release 0.3.0](0461-final-audit-of-release-0-3-0.md)
+- [1862 The independent check for release 0.4.0](1862-the-check-for-release-0-4-0.md)
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
 - [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)

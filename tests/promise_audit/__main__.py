@@ -2,7 +2,7 @@
 
     python -m tests.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/0461.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/1862.
 """
 
 import argparse
@@ -48,10 +48,10 @@ _SUITES = {
         operations.export_model,
     ],
     "old-disks": [
+        faults.withhold_all_copies,  # First, since a server that has run in a smaller pool has every tile.
         faults.stop_server_and_copy_disk,
         faults.restart_with_old_and_empty_disks,
         faults.restart_all_with_old_and_corrupt_disks,
-        faults.withhold_all_copies,
     ],
     "links": [
         faults.isolate_coordinator,
