@@ -7,16 +7,21 @@
 `report` reads the members' `--trace-file`, and skips the first 2 s of each variant's turn (journal/1560).
 """
 
+import ctypes
 import os
 import random
+import struct
 import sys
 import threading
 import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 _TURN_SECONDS, _SETTLING_SECONDS = int(os.environ.get("TURN_SECONDS", "6")), 2
+_COMPUTE_POLICY = os.SCHED_OTHER
+_SLICE_NANOSECONDS = 0  # Of the other threads; 0 is the default. It needs Linux 6.12 on x86-64.
 _IS_PINNED = False  # Whether each compute thread has its own core.
 
 
@@ -74,6 +79,8 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         return [change for part in name.split("+") for change in list_changes(part)]
     return {
         "default": [],
+        "idle_policy": [(sys.modules[__name__], "_COMPUTE_POLICY", os.SCHED_IDLE)],
+        "short_slices": [(sys.modules[__name__], "_SLICE_NANOSECONDS", 200_000)],
         "groups": [(coordinator, "count_groups", lambda ranks, _: max(1, (max(ranks, default=0) + 1) // 16))],
         "fused": [(proposer, "_DEFERRED_FRACTION", 0.0)],
         "half_deferred": [(proposer, "_DEFERRED_FRACTION", 0.5)],
@@ -111,6 +118,11 @@ def switch_variants(all_changes: list[list[tuple[object, str, object]]]) -> None
         threads = [thread for thread in threading.enumerate() if thread.name.startswith("compute")]
         for core, thread in zip(cores, threads, strict=False):
             os.sched_setaffinity(thread.native_id, [core] if _IS_PINNED else cores)
+            os.sched_setscheduler(thread.native_id, _COMPUTE_POLICY, os.sched_param(0))
+        attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, 0, 0, _SLICE_NANOSECONDS, 0, 0)
+        other_ids = {thread.native_id for thread in set(threading.enumerate()).difference(threads)}
+        for thread_id in other_ids | {child.pid for child in psutil.Process().children()}:
+            ctypes.CDLL(None).syscall(314, thread_id, attributes, 0)  # sched_setattr
         time.sleep(_TURN_SECONDS - time.time() % _TURN_SECONDS + 0.001)
 
 
@@ -154,9 +166,11 @@ def print_report(names: list[str], start_time: float, end_time: float, paths: li
         for key, row in trace.rounds.items():
             rounds.setdefault(key, []).append(row)
     open_times = {key: np.median([row["time"] for row in rows]) for key, rows in sorted(rounds.items())}
-    print("Variant | Rounds | Steps/s | Period, ms | Stale | Server latency: median; p99 | Tail | Speed")
+    print(
+        "Variant | Rounds | Steps/s | Period, ms | Stale | Server latency: median; p99 | Tail | Speed | Close to ack"
+    )
     for index, name in enumerate(names):
-        speeds = []  # Tokens a thread second.
+        speeds, ack_times = [], []  # Tokens a thread second, and milliseconds.
         periods, step_count, stale_count, latencies, weights, tails = [], 0, 0, [], [], []
         for (key, open_time), next_time in zip(
             open_times.items(), list(open_times.values())[1:], strict=False
@@ -171,6 +185,7 @@ def print_report(names: list[str], start_time: float, end_time: float, paths: li
             rows = [row for row in rounds[key] if {"acks", "last_gradient_emitted"} <= row["events"].keys()]
             rows = [row for row in rows if "step_count" in row]
             speeds.append(np.median([row["token_count"] / get_busy_seconds(row) for row in rows] or [0]))
+            ack_times += [row["events"]["acks"][0] - row["events"]["step_count_final"][0] for row in rows]
             periods.append(next_time - open_time)
             end_times = [
                 row["events"]["last_gradient_emitted"][0] - row["events"]["plan"][0] for row in rows
@@ -189,7 +204,7 @@ def print_report(names: list[str], start_time: float, end_time: float, paths: li
                 f"{name} | {len(periods)} | {step_count / sum(periods):,.0f} | "
                 f"{1000 * np.mean(periods):.0f} | "
                 f"{stale_count / step_count:.0%} | {median:,.0f}; {p99:,.0f} | {np.mean(tails):.0f} | "
-                f"{np.mean(speeds):,.0f}"
+                f"{np.mean(speeds):,.0f} | {np.median(ack_times):.0f}"
             )
 
 
