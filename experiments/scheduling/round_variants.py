@@ -11,6 +11,7 @@ import ctypes
 import os
 import random
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -20,8 +21,9 @@ import numpy as np
 import psutil
 
 _TURN_SECONDS, _SETTLING_SECONDS = int(os.environ.get("TURN_SECONDS", "6")), 2
-_COMPUTE_POLICY = os.SCHED_OTHER
+_COMPUTE_POLICY, _NICENESS = os.SCHED_OTHER, 10
 _SLICE_NANOSECONDS = 0  # Of the other threads; 0 is the default. It needs Linux 6.12 on x86-64.
+_HAS_BUSY_PROGRAM = False  # Beside the servers that have the variable BUSY_PROGRAM.
 _IS_PINNED = False  # Whether each compute thread has its own core.
 
 
@@ -79,6 +81,8 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         return [change for part in name.split("+") for change in list_changes(part)]
     return {
         "default": [],
+        "busy_program": [(sys.modules[__name__], "_HAS_BUSY_PROGRAM", True)],
+        "lowest_priority": [(sys.modules[__name__], "_NICENESS", 19)],
         "idle_policy": [(sys.modules[__name__], "_COMPUTE_POLICY", os.SCHED_IDLE)],
         "short_slices": [(sys.modules[__name__], "_SLICE_NANOSECONDS", 200_000)],
         "groups": [(coordinator, "count_groups", lambda ranks, _: max(1, (max(ranks, default=0) + 1) // 16))],
@@ -119,10 +123,15 @@ def switch_variants(all_changes: list[list[tuple[object, str, object]]]) -> None
         for core, thread in zip(cores, threads, strict=False):
             os.sched_setaffinity(thread.native_id, [core] if _IS_PINNED else cores)
             os.sched_setscheduler(thread.native_id, _COMPUTE_POLICY, os.sched_param(0))
+            os.setpriority(os.PRIO_PROCESS, thread.native_id, _NICENESS)
         attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, 0, 0, _SLICE_NANOSECONDS, 0, 0)
         other_ids = {thread.native_id for thread in set(threading.enumerate()).difference(threads)}
         for thread_id in other_ids | {child.pid for child in psutil.Process().children()}:
             ctypes.CDLL(None).syscall(314, thread_id, attributes, 0)  # sched_setattr
+        if _HAS_BUSY_PROGRAM and "BUSY_PROGRAM" in os.environ:
+            subprocess.Popen(
+                ["timeout", "--foreground", str(_TURN_SECONDS - 0.2), "sh", "-c", "while :; do :; done"]
+            )
         time.sleep(_TURN_SECONDS - time.time() % _TURN_SECONDS + 0.001)
 
 
@@ -167,7 +176,7 @@ def print_report(names: list[str], start_time: float, end_time: float, paths: li
             rounds.setdefault(key, []).append(row)
     open_times = {key: np.median([row["time"] for row in rows]) for key, rows in sorted(rounds.items())}
     print(
-        "Variant | Rounds | Steps/s | Period, ms | Stale | Server latency: median; p99 | Tail | Speed | Close to ack"
+        "Variant | Rounds | Steps/s | Period, ms | Stale | Latency: median; p99 | Tail | Speed | To the ack"
     )
     for index, name in enumerate(names):
         speeds, ack_times = [], []  # Tokens a thread second, and milliseconds.
