@@ -8,7 +8,7 @@ Each question was written before its run.
 
 | Option | Gain by itself | Verdict |
 |---|---|---|
-| **Minus passes after the gradients** (1771) | The most that is acked rises from about 4,700 or 5,300 to 6,650 steps/s | Chosen |
+| **Minus passes after the gradients** (1771) | The most that is acked rises from about 4,700 or 5,300 to 6,650 steps/s, between different clusters | Chosen |
 | **A take of 1.7 full rounds instead of 1.35** | Not measured alone. A round without idle time computes for longer than the old limit. | Chosen with it |
 | Up to half of a round stale | 4 to 15% more steps, and a lower p99 | It costs 0.4 to 0.5 points of accuracy in a proxy, all of the margin. |
 | A stale share of 0.3 | None that showed | It costs 0.1 points. |
@@ -68,7 +68,7 @@ how does the round's timeline change when no core is idle during the exchange?
 | 5,400 | 96.0% | 1.45; 2.33 s | 743 ms | 4.6; 1.2 | 20.4 ms |
 | 6,000 | 95.2% | 1.48; 2.33 s | 730 ms | 5.0; 0.8 | 19.8 ms |
 
-Every offered step but one was acked. Two load machines were saturated, and had 82 to 95% on time. The run without deferral was not made here; 1771 has that comparison.
+Every offered step but one was acked. Two load machines were saturated, and had 82 to 95% on time. The run without deferral was not made on these machines.
 A second run started cold at 6,000 steps/s, needed 80 s to work off the backlog of its start, and had one load machine with 65% steal, so its variants cannot be compared. In it, deferring half of the minus passes had the longest period.
 
 ## The fourth cluster

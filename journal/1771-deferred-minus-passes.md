@@ -23,6 +23,7 @@ reads is copied past the caches, or computed again. So no model family has code 
 
 **Results.** On two shared Zen 5 cores with 128 steps, in three alternating runs, the last gradient left after 458, 439 and 422 ms instead of 562, 689 and 660. The whole computation took 675, 642 and 626 ms
 instead of 563, 691 and 661, so its cost was below that machine's noise. On 24 servers a step took 19.8 to 20.4 ms of CPU time, against 19.0 to 20.1 on other hosts before.
+Those were Zen 4, where the most that a pool acked rose by a quarter or more, between different clusters. On Zen 5 it changed nothing at 9,000 steps/s (1772).
 
 **Wrong guesses.** 0243 and 1560 rejected this unbuilt, for its memory traffic. Streaming stores made that a few percent. A slow member's scores were expected to stay off the critical path, but
 they follow the last update in about half of the rounds, by up to 150 ms.
