@@ -60,7 +60,29 @@ The rate on time is also that of 1433 before streaming, which had one run of 20 
 Only both together gain: 45 to 180 ms of latency, and no throughput. Unpinned threads of that class pile up on some cores. But a busy program then starves one thread, and the gradients' tail doubles to 333 ms.
 The server's own held-out scoring would be such a program, so the default stays, and the policy is a variant of `round_variants.py`. Unpinning a thread that starves is untried.
 
-## Next questions
+## Failures and device processes
 
-**Written before their runs.** At two thirds of 9,000 steps/s, what share is on time in the worst 10 s when one of 24 servers loses power, rejoins, pauses, stops or gets a slow disk, when etcd's leader dies, and when a zone is cut off?
+**Questions, written before their runs.** At two thirds of 9,000 steps/s, what share is on time in the worst 10 s when one of 24 servers loses power, rejoins, pauses, stops or gets a slow disk, when etcd's leader dies, and when a zone is cut off?
 And do 60,000 device processes with real forward passes train on such a pool at once, and pass `verify`? One machine has the memory for a twentieth of them.
+
+These ran commit 4e94e7e4 on the same 24 servers, once each, and without release 0.3.1 beside it. The run of the last column had no question of its own.
+
+| Event, at 6,000 steps/s; within 2 s in the worst 10 s | As committed | With `_SHORT_ROUND_FRACTIONS = ()` |
+|---|---|---|
+| Power loss | 22% | 92.7% |
+| A server rejoins; another one | 69%; 51% | 99.2%; 98.1% |
+| A pause of 4 s | 31% | 77% |
+| A planned stop | 74% | 99.8% |
+| A disk of 20 operations a second | 88% | Not run |
+| etcd's leader pauses for 5 s | 99.8% | Not run |
+| A zone is cut off for 25 s, at 4,500 steps/s; it returns | 21%; about 50% | Not run |
+
+**Every target but that of etcd's leader is missed.** `verify` passed P1, P2, P4 and P5 on one shard of both runs of the committed code.
+
+**The cause is the short rounds after an abort** (0372, 0911). A round of 24 members takes about 0.5 s however few steps it has, so they ack about 2,000 to 5,000 steps/s while the queue grows to 18,000. They also count as
+saturated, so the capacity estimate falls from 12,000 to 4,000 steps/s, and the pool refuses steps for up to 25 s. Each epoch also forgets its demotions.
+
+Removing the short rounds fails 16 admission tests, so they are still there. Untried: keeping them only where rounds do not stream, and taking no capacity sample from one.
+
+**60,000 device processes** on 90 machines of 8 cores offered 8,000 steps/s for 90 s, without a failure. All steps were acked, 99.68% within 2 s, with a median of 1.09 s and a p99 of 1.83 s. No machine was saturated.
+`verify` passed P3, P4 and P5 on three shards. Its lines for P1 and P2 were lost to a limit on the captured output.
