@@ -2,14 +2,16 @@
 # Runs one machine's part of a pool benchmark. Run each command on all machines at the same time.
 #
 #   machine.sh measure RELEASE                      print each machine's CPU and its int8 instruction limit
+#   machine.sh fill RELEASE TEMPLATE_DIRECTORY      create $JOB_DIRECTORY with support/random_job.py
 #   machine.sh start RELEASE POOL_NAME              stop the last pool, and start a new one
 #   machine.sh serve RELEASE POOL_NAME              start this machine's server again
 #   machine.sh load RELEASE RUN_NAME FLEET_OPTION...
 #   machine.sh verify RELEASE RUN_NAME              check this machine's shard of that run
+#   machine.sh memory RELEASE                       print the peak memory of each server with its child processes
 #
 # Machine i is called $HOST_PREFIX$i. The first three run etcd, the next $SERVER_COUNT a server each, and the next
 # $LOAD_COUNT a shard of the fleet each, or else those of $LOAD_INDEXES.
-# $BUILD_DIRECTORY has `job`, `packages` (the dependencies), `tools` (etcd and
+# $BUILD_DIRECTORY has `job` (unless $JOB_DIRECTORY is set), `packages` (the dependencies), `tools` (etcd and
 # etcdctl) and a checkout for each RELEASE. The oldest release must have prepared the job, which has no pool.
 set -euo pipefail
 : "${MACHINE_INDEX:?}" "${HOST_PREFIX:?}" "${BUILD_DIRECTORY:?}" "${STATE_DIRECTORY:?}" "${RESULT_DIRECTORY:?}"
@@ -19,7 +21,7 @@ export PATH=$BUILD_DIRECTORY/tools:$PATH PYTHONPATH=$release/src:$release:$BUILD
 export PYTHONPYCACHEPREFIX=$STATE_DIRECTORY/bytecode ETCDCTL_ENDPOINTS=${HOST_PREFIX}0:2379
 ulimit -n "$(ulimit -Hn)"
 
-host=$HOST_PREFIX$MACHINE_INDEX job=$BUILD_DIRECTORY/job role=unused
+host=$HOST_PREFIX$MACHINE_INDEX job=${JOB_DIRECTORY:-$BUILD_DIRECTORY/job} role=unused
 load_indexes=(${LOAD_INDEXES:-$(seq $((3 + SERVER_COUNT)) $((2 + SERVER_COUNT + LOAD_COUNT)))})
 for index in "${!load_indexes[@]}"; do
     [ "${load_indexes[index]}" != "$MACHINE_INDEX" ] || role=load shard_index=$index
@@ -69,6 +71,14 @@ limits = ThreadPoolExecutor($(nproc)).map(measure_instruction_limit, [ElementTyp
 print(f'{sum(limits) / 1e12:.2f} TOP/s', end=' ')"
     grep -m2 -E '^(cpu family|model)\s*:' /proc/cpuinfo | xargs
     ;;
+fill-etcd | fill-server | fill-load)
+    python3 -m benchmarks.support.random_job fill "$name" "$job"
+    sync -f "$job"  # Otherwise the first rounds' syncs would wait for these files.
+    ;;
+memory-server)
+    process_id=$(cat "$STATE_DIRECTORY/pid")
+    awk '/VmHWM/ { kib += $2 } END { printf "%.2f GiB\n", kib / 2^20 }' $(printf '/proc/%s/status ' $process_id $(pgrep -P $process_id))
+    ;;
 start-etcd)
     stop_process
     start_process "$name.log" etcd --name "$host" --data-dir "$STATE_DIRECTORY/data" --initial-cluster-token "$name" \
@@ -78,7 +88,8 @@ start-etcd)
         --election-timeout 250 --heartbeat-interval 25
     [ "$MACHINE_INDEX" = 0 ] || exit 0
     until etcdctl put /benchmark/probe 1 >/dev/null 2>&1; do sleep 0.3; done
-    cp -r "$job" "$STATE_DIRECTORY/job"
+    mkdir "$STATE_DIRECTORY/job"
+    tar -C "$job" -c --exclude '*.safetensors' --exclude '*.npy' . | tar -C "$STATE_DIRECTORY/job" -x
     python3 -m splittune create-pool --job-directory "$STATE_DIRECTORY/job" $etcd_options
     etcdctl put "/benchmark/$name" created >/dev/null
     until python3 -m splittune status $urls --credential "$job/secrets/operator.json" --json 2>/dev/null |
