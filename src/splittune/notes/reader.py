@@ -1,4 +1,4 @@
-"""Reads notes files as a stream: text, CSV, JSON Lines or a JSON array. docs/device.md has the formats.
+"""Reads notes files as a stream: text, CSV, JSON Lines or a JSON array. docs/notes.md has the formats.
 
 Field names ignore case and surrounding whitespace. Values are stripped, and empty notes are skipped.
 """
