@@ -9,7 +9,7 @@ fixed too ([1863](bugs/1863-a-server-did-not-reconnect-after-a-partition.md)). A
 
 ## What was checked
 
-The audit and the record checker keep every request and response, and compare them with the brief's five promises and with the manual.
+The audit and the record checker keep every request and response, and compare them with the five promises and with the manual.
 
 | Promise | Check |
 |---|---|

@@ -32,14 +32,14 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 
 - [0002 Rounds as transactions](0002-rounds-and-durability.md). *Partly superseded by [0005](0005-round-protocol.md) and [0242](0242-coordinator-planned-rounds.md).*
 - [0005 The round protocol as built](0005-round-protocol.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md) and [0250](0250-optimizer-state-in-the-update.md).*
-- [0140 Overlapping rounds in the engine](0140-overlapping-rounds.md)
+- [0140 Overlapping rounds in the engine](0140-overlapping-rounds.md). *Partly superseded by [1560](1560-streaming-rounds.md) and [1771](1771-deferred-minus-passes.md).*
 - [0145 Overlapping rounds](0145-overlapping-rounds.md). *Superseded by [0242](0242-coordinator-planned-rounds.md).*
 - [0200 Truncating a late computation](0200-truncating-a-late-computation.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md).*
 - [0201 Demoting a slow member](0201-demoting-a-slow-member.md). *Partly superseded by [0242](0242-coordinator-planned-rounds.md) and [1682](1682-demotion-by-its-cost.md).*
 - [0205 Stalls on one member](0205-stalls-on-a-member.md)
 - [0206 Recovering from a stall](0206-recovering-from-a-stall.md)
 - [0241 Partly stale gradients, int4 gradients, and the rate of large rounds](0241-stale-and-int4-gradients.md)
-- [0242 Rounds that a coordinator plans](0242-coordinator-planned-rounds.md)
+- [0242 Rounds that a coordinator plans](0242-coordinator-planned-rounds.md). *Partly superseded by [1560](1560-streaming-rounds.md) and [1640](1640-the-exchange.md).*
 - [0243 Computing at the previous version](0243-stale-steps.md). *Partly superseded by [1560](1560-streaming-rounds.md).*
 - [0340 Filling the idle cores](0340-filling-the-idle-cores.md). *Partly superseded by [1560](1560-streaming-rounds.md).*
 - [0251 Committing on the fastest disks](0251-committing-on-the-fastest-disks.md). *Partly superseded by [1663](1663-handing-over-the-log.md).*
@@ -57,7 +57,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0046 Metadata stores](0046-metadata-stores.md). *Partly superseded by [0148](0148-quiet-registry-and-release-fence.md) and [1662](1662-commits-during-an-election.md).*
 - [0080 Backup and restore](0080-backup-and-restore.md)
 - [0081 Recovery after etcd's data is lost](0081-recovery-without-etcd.md)
-- [0110 Creating a pool on purpose](0110-explicit-pool-creation.md)
+- [0110 Creating a pool on purpose](0110-explicit-pool-creation.md). *Partly superseded by [1364](bugs/1364-a-copy-of-the-job-created-a-second-pool.md).*
 - [0111 Not depending on two upstream bugs](0111-metadata-store-bugs.md)
 - [0112 The minimum copy count of a large pool](0112-minimum-copy-count.md). *Superseded by [1310](1310-one-stored-durability-policy.md).*
 - [0113 Lost optimizer state](0113-lost-optimizer-state.md). *Superseded by [0250](0250-optimizer-state-in-the-update.md) and [0252](0252-writing-the-only-copy.md).*
@@ -66,10 +66,10 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0141 Storing the weights' average](0141-storing-the-average.md). *Partly superseded by [0290](0290-reading-one-version.md).*
 - [0146 Optimizer state in memory](0146-optimizer-state-in-memory.md). *Superseded by [0250](0250-optimizer-state-in-the-update.md).*
 - [0147 Ending an epoch at once](0147-ending-an-epoch-at-once.md)
-- [0148 A quiet registry, and the fence between releases](0148-quiet-registry-and-release-fence.md)
+- [0148 A quiet registry, and the fence between releases](0148-quiet-registry-and-release-fence.md). *Partly superseded by [1660](1660-relayed-heartbeats.md) and [1661](1661-polling-only-changes.md).*
 - [0180 Upgrading from 0.1.0](0180-upgrading-from-the-release.md)
 - [0218 Copying the history before joining](0218-history-before-joining.md). *Partly superseded by [0321](0321-three-copies-of-the-history.md).*
-- [0219 Permanent gaps in the history, and scrubbing](0219-permanent-gaps-and-scrubbing.md)
+- [0219 Permanent gaps in the history, and scrubbing](0219-permanent-gaps-and-scrubbing.md). *Partly superseded by [1311](bugs/1311-removal-while-steps-are-missing.md).*
 - [0220 Stale servers after a restored metadata store](0220-stale-servers-after-a-restored-store.md). *Partly superseded by [0502](bugs/0502-restore-within-one-epoch.md).*
 - [0221 Leftover files, unbounded state and stale access checks](0221-leftovers-and-unbounded-state.md)
 - [0222 Wrong results from faulty hardware](0222-faulty-hardware.md)
@@ -106,7 +106,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0382 Suspending a few devices under overload](0382-suspending-devices.md). *Superseded by [1681](1681-turns-under-overload.md).*
 - [0480 Sudden starts and the capacity estimate](0480-sudden-starts-and-the-capacity-estimate.md)
 - [0157 When a light round starts](0157-light-rounds.md). *Partly superseded by [0207](0207-pacing-middling-load.md).*
-- [0207 Pacing at middling load](0207-pacing-middling-load.md)
+- [0207 Pacing at middling load](0207-pacing-middling-load.md). *Partly superseded by [0253](0253-writes-at-light-load.md).*
 - [0227 Background work at the peak rate](0227-background-work-at-the-peak-rate.md)
 - [1680 Routing by each round's excess](1680-routing-by-rounds.md)
 - [1681 Turns of several steps under overload](1681-turns-under-overload.md)
@@ -139,7 +139,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1301 Int16 forward products](1301-int16-forward-products.md)
 - [1430 No setting gives wrong scalars](1430-no-setting-gives-wrong-scalars.md)
 - [1431 The innermost loop of int16 products](1431-the-int16-loop.md)
-- [1432 Int16 forward passes](1432-int16-forward-passes.md)
+- [1432 Int16 forward passes](1432-int16-forward-passes.md). *Partly superseded by [1880](1880-float32-for-float16-uploads.md).*
 - [1620 Int16 sums of byte products, without VNNI](1620-int16-sums-of-byte-products.md)
 - [1621 Shorter sums in the plus pass](1621-shorter-sums-in-the-plus-pass.md)
 - [1622 Prefetches without bursts](1622-prefetches-without-bursts.md)
@@ -253,7 +253,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 
 ## Network, front end and access
 
-- [0045 Transport between servers](0045-peer-transport.md)
+- [0045 Transport between servers](0045-peer-transport.md). *Partly superseded by [0006](0006-scaling-to-24-servers.md).*
 - [0047 Credentials](0047-credentials.md). *Partly superseded by [1602](1602-enrollment-tokens.md).*
 - [0082 Checking the deployment guide](0082-deployment-guide.md)
 - [0116 The order of operator commands, and access after a restore](0116-command-order-and-access.md)

@@ -13,7 +13,7 @@ from pathlib import Path
 from benchmarks.support.llama_server import start_llama_server
 from splittune.cli._notes_arguments import add_notes_arguments, get_notes_format
 from splittune.evaluation.corpus import read_corpus
-from splittune.evaluation.models import score_exported_model
+from splittune.evaluation.models import load_exported_model
 from splittune.model.preparation.source_model import load_tokenizer
 from splittune.model.scoring import NoteTotals, Score
 
@@ -35,7 +35,7 @@ def main() -> None:
     sample = random.Random(0).sample(texts, min(arguments.sample_notes, len(texts)))
     tokenizer = load_tokenizer(arguments.model, vocabulary_size=None, texts=()).tokenizer
 
-    print(f"evaluate: {format_score(score_exported_model(arguments.model, sample))}")
+    print(f"evaluate: {format_score(load_exported_model(arguments.model).score_texts(sample))}")
     for path in arguments.gguf:
         with start_llama_server(path) as client:
             equal_count = sum(client.tokenize_note(text) == tokenizer.encode(text).ids for text in texts)

@@ -213,6 +213,7 @@ open when the entry was written. This index marks those that a later entry close
 - [1406 A site's refusals fell after a kill while etcd was down](1406-refusals-fell-after-a-kill-without-etcd.md)
 - [1458 A kill at the end of an outage of etcd lost the outage's refusals](1458-refusals-were-lost-at-the-end-of-an-outage.md)
 - [1643 A healthy server was demoted, and another evicted](1643-two-false-evictions-and-demotions.md)
+- [1863 A server did not reconnect after a partition](1863-a-server-did-not-reconnect-after-a-partition.md)
 
 ## Numerics, rehearsal and models
 
@@ -404,4 +405,3 @@ open when the entry was written. This index marks those that a later entry close
 - [1751 A replacement skipped added notes whose texts had been removed](1751-a-replacement-skipped-removed-texts.md)
 - [1860 Added notes were skipped or repeated after a removal](1860-added-notes-after-a-removal.md)
 - [1861 A reset after a restore missed a credential](1861-a-reset-after-a-restore-missed-a-credential.md)
-- [1863 A server did not reconnect after a partition](1863-a-server-did-not-reconnect-after-a-partition.md)

@@ -10,7 +10,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.device.replay.front import replay_front
 from splittune.emulation.fleet.pick_notes import PickNoteGenerator
 from splittune.evaluation.full_training import FullTraining
-from splittune.evaluation.models import score_exported_model
+from splittune.evaluation.models import load_exported_model
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.preparation.export import write_model
@@ -35,7 +35,7 @@ def test_score_is_reproducible_from_the_exported_model(tmp_path: Path) -> None:
 
     for score in (
         evaluate_job(job, texts, back, front),
-        Score.from_totals(score_exported_model(str(tmp_path / "model"), texts)),
+        Score.from_totals(load_exported_model(str(tmp_path / "model")).score_texts(texts)),
     ):
         assert score.token_count == len(labels)
         assert score.loss == pytest.approx(functional.cross_entropy(logits, labels).item(), rel=1e-5)

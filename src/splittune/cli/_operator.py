@@ -24,6 +24,14 @@ def add_operator_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print the result as one JSON object")
 
 
+def add_job_client_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the arguments that `open_job_client` reads."""
+    parser.add_argument("--job-directory", type=Path, required=True, help="the job that the pool runs")
+    parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
+    parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
+    add_timeout_argument(parser)
+
+
 def add_timeout_argument(parser: argparse.ArgumentParser, default_seconds: float | None = None) -> None:
     default_text = "" if default_seconds else "; three of the job's request timeouts if omitted"
     parser.add_argument(

@@ -30,6 +30,12 @@ def reject_respelled_sites(device_sites: Mapping[str, str], enrolled_sites: Sequ
             )
 
 
+def add_unknown_site_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--allow-unknown-site", action="store_true", help="accept a site of which no device is known yet"
+    )
+
+
 def check_site_is_known(
     client: "OperatorClient", arguments: argparse.Namespace, *, includes_limits: bool = False
 ) -> None:
@@ -37,6 +43,8 @@ def check_site_is_known(
     from splittune.common.secrets import SecretsDirectory
     from splittune.operations.enrollment import read_enrolled_sites
 
+    if arguments.allow_unknown_site:
+        return
     sites = set(read_enrolled_sites(SecretsDirectory(arguments.credential.parent)))
     if arguments.site not in sites:
         # The status also lists a site that only has a limit, which does not prove that it exists.

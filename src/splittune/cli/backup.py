@@ -3,15 +3,17 @@
 import argparse
 from pathlib import Path
 
-from splittune.cli._operator import add_survivor_argument, add_timeout_argument, open_job_client, print_result
+from splittune.cli._operator import (
+    add_job_client_arguments,
+    add_survivor_argument,
+    open_job_client,
+    print_result,
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--job-directory", type=Path, required=True, help="the job that the pool runs")
-    parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
-    parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
+    add_job_client_arguments(parser)
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
-    add_timeout_argument(parser)
     add_survivor_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the backup's manifest as JSON")
 

@@ -5,7 +5,12 @@ import logging
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from splittune.cli._operator import add_survivor_argument, add_timeout_argument, open_job_client, print_result
+from splittune.cli._operator import (
+    add_job_client_arguments,
+    add_survivor_argument,
+    open_job_client,
+    print_result,
+)
 from splittune.cli._values import add_weights_argument
 from splittune.common.errors import InvalidInputError, SplittuneError
 from splittune.protocol.messages import WeightKind
@@ -19,9 +24,7 @@ _DOWNLOAD_ATTEMPT_COUNT = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--job-directory", type=Path, required=True, help="the job that the pool runs")
-    parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
-    parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
+    add_job_client_arguments(parser)
     parser.add_argument("--output-directory", type=Path, required=True, help="a new or empty directory")
     parser.add_argument(
         "--format", choices=("transformers", "gguf"), default="transformers", help="gguf is for llama.cpp"
@@ -47,7 +50,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--checkpoint", metavar="NAME_OR_VERSION", help="export one that `splittune checkpoints` lists"
     )
     add_weights_argument(parser, "the weights to export (default: average, or with --pinned the pin's)")
-    add_timeout_argument(parser)
     add_survivor_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the summary as JSON")
 

@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from splittune.cli._operator import add_timeout_argument, open_job_client, print_result
+from splittune.cli._operator import add_job_client_arguments, open_job_client, print_result
 from splittune.cli._sites import reject_respelled_sites
 from splittune.cli._values import parse_count, parse_positive_number
 from splittune.common.names import normalize_name
@@ -13,8 +13,7 @@ _MAX_DAY_COUNT = 36_500
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--job-directory", type=Path, required=True, help="the job that the pool runs")
-    parser.add_argument("--url", action="append", required=True, help="a server of the pool; repeatable")
+    add_job_client_arguments(parser)
     parser.add_argument("--site", type=normalize_name, required=True, help="the devices' site")
     parser.add_argument(
         "--device-limit", type=parse_count, required=True, help="the most devices that it enrolls"
@@ -23,8 +22,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--valid-days", type=parse_positive_number, default=30.0, help="time until it expires"
     )
     parser.add_argument("--output-file", type=Path, required=True, metavar="FILE", help="a new file")
-    parser.add_argument("--credential", type=Path, help="operator credential; the job's own if omitted")
-    add_timeout_argument(parser)
     parser.add_argument("--json", action="store_true", help="print the token's id and limits as JSON")
 
 

@@ -42,7 +42,3 @@ def load_exported_model(model: str) -> UnsplitModel:
         source.tokenizer.save(str(tokenizer_path))
         tokenizer = NoteTokenizer(tokenizer_path, source.get_delimiters())
     return UnsplitModel(architecture, tokenizer, source_model.load_weights(model, original_ids=None))
-
-
-def score_exported_model(model: str, texts: Sequence[str]) -> NoteTotals:
-    return load_exported_model(model).score_texts(texts)

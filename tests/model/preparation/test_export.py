@@ -12,7 +12,7 @@ from safetensors.torch import load_file
 from tokenizers import Tokenizer, processors
 
 from splittune.common.errors import InvalidInputError
-from splittune.evaluation.models import score_exported_model
+from splittune.evaluation.models import load_exported_model
 from splittune.model.preparation.export import write_model
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
 from splittune.model.preparation.source_model import update_json_file
@@ -47,7 +47,7 @@ def assert_transformers_score_matches(job, directory):
         losses.append(torch.nn.functional.cross_entropy(model(**inputs).logits[0], labels, reduction="none"))
     token_losses = torch.cat(losses)
 
-    exported_score = Score.from_totals(score_exported_model(str(directory), SAMPLE_NOTES))
+    exported_score = Score.from_totals(load_exported_model(str(directory)).score_texts(SAMPLE_NOTES))
     for score in (evaluate_job(job, SAMPLE_NOTES), exported_score):
         assert score.token_count == len(token_losses)
         assert score.loss == pytest.approx(token_losses.mean().item(), rel=1e-6)

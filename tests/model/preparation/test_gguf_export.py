@@ -17,7 +17,7 @@ from benchmarks.support.llama_server import start_llama_server
 from splittune.cli.main import main
 from splittune.device import Device
 from splittune.emulation.pool.local_pool import LocalPool
-from splittune.evaluation.models import score_exported_model
+from splittune.evaluation.models import load_exported_model
 from splittune.model.families import UnsupportedModelError
 from splittune.model.preparation.gguf_export import GGUF_FILE_NAME, check_gguf_export, write_gguf
 from splittune.model.preparation.prepare import PrepareOptions, prepare_job
@@ -124,7 +124,9 @@ def test_command_exports_what_a_device_has_trained(tmp_path):
         for name in ("transformers", "gguf"):
             assert main([*command, f"--format={name}", f"--output-directory={tmp_path / name}"]) == 0
 
-    expected = Score.from_totals(score_exported_model(str(tmp_path / "transformers"), SAMPLE_NOTES))
+    expected = Score.from_totals(
+        load_exported_model(str(tmp_path / "transformers")).score_texts(SAMPLE_NOTES)
+    )
     with start_llama_server(tmp_path / "gguf" / GGUF_FILE_NAME) as client:
         score = Score.from_totals(client.score_tokens(SAMPLE_NOTES))
     assert score.token_count == expected.token_count
