@@ -22,20 +22,16 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.support.local_steps import LocalDevices
 from splittune.cli import main as cli
-from splittune.common.signing import Ticket
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.job.settings import JobDirectory
-from splittune.protocol.activations import DEFAULT_ENCODING, encode_passes
 from splittune.protocol.connection import PoolConnection
-from splittune.protocol.identifiers import derive_device_key
-from splittune.protocol.messages import StepPayload
 from splittune.server.admission.steps import StepService
-from splittune.server.interface import Caller, RequestError, Upload
 from tests.support.browser import start_browser
 from tests.support.jobs import copy_tiny_job
 
-SERVER_COUNT, HIDDEN_SIZE = 3, 64
+SERVER_COUNT = 3
 CONCURRENT_STEP_COUNT = 1_500  # On each server, as on a saturated one with the reference model.
 STEP_INTERVAL_SECONDS, PHASE_SECONDS = 3.0, 20.0
 LOAD_VARIABLE = "MANY_DEVICES_LOAD"
@@ -44,43 +40,16 @@ LOAD_VARIABLE = "MANY_DEVICES_LOAD"
 async def submit_steps(steps: StepService, load: dict[str, int]) -> None:
     """Give each of this server's devices an ack, then continue with the active ones."""
     member, rng = steps._member, random.Random(load["index"])
-    plus, minus = encode_passes(np.random.randn(2, 1, HIDDEN_SIZE).astype(np.float32), DEFAULT_ENCODING)
-    fields = {"note_lengths": b"\1\0", "labels": bytes(4), "note_keys": bytes(8), "unseen_token_count": 1}
-    payload = StepPayload(plus=plus, minus=minus, encoding=DEFAULT_ENCODING, **fields)
-
-    async def submit_step(index: int, is_first: bool) -> None:
-        device_id, ledger = f"device-{index}", member.ledger
-        site_index = int(load["sites"] * (index * 0.6180339887 % 1) ** 2)  # The first sites are the busiest.
-        caller = Caller(device_id=device_id, device_key=derive_device_key(device_id), site=f"s{site_index}")
-        while True:
-            session = ledger._sessions.get_session(caller.device_key)
-            record = ledger.get_last_record(caller.device_key)
-            if record is not None and is_first:
-                return
-            ticket = Ticket(
-                job_id=ledger.job_id,
-                device_key=caller.device_key,
-                sequence=1 if record is None else int(record["sequence"]) + 1,
-                chain_hash=session[-16:],
-                version=ledger.version,
-                issued_at_seconds=time.time(),
-            )
-            try:
-                await steps.submit_step(
-                    caller, Upload(ticket=ticket, payload=payload, payload_hash=bytes(16))
-                )
-                return
-            except RequestError:
-                await asyncio.sleep(rng.uniform(0.5, 1.5))
+    devices = LocalDevices(steps, load["sites"], token_count=1)
 
     async def run_devices(active_indexes: range) -> None:
         await asyncio.sleep(rng.uniform(0, STEP_INTERVAL_SECONDS))
         for index in new_indexes:
             await asyncio.sleep(rng.uniform(0, 0.3))  # Requests arrive spread out.
-            await submit_step(index, is_first=True)
+            await devices.submit_step(index, is_first=True)
         for index in itertools.cycle(active_indexes):
             await asyncio.sleep(rng.uniform(0, 2 * STEP_INTERVAL_SECONDS))
-            await submit_step(index, is_first=False)
+            await devices.submit_step(index)
 
     while not member.is_serving:
         await asyncio.sleep(0.1)

@@ -54,7 +54,8 @@ def test_every_plan_limits_a_slow_members_steps_and_the_rest_commit_later(monkey
     step_counts = []  # The slow member's (admitted, planned) steps in each round.
 
     def record_step_counts(selection, planned_counts, earlier):
-        step_counts.append((len(selection._identities.get(2, ())), planned_counts.get(2, 0)))
+        admitted_count = len(selection._steps[2].device_keys) if 2 in selection._steps else 0
+        step_counts.append((admitted_count, planned_counts.get(2, 0)))
         return close_selection(selection, planned_counts, earlier)
 
     @run_after_warm_up(simulation)

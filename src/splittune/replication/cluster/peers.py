@@ -37,12 +37,13 @@ from splittune.replication.ports import MIN_BULK_BODY_BYTES, Network
 
 _REQUEST_QUEUE_SIZE = 1024
 _REQUEST_WORKER_COUNT = 4
-_decoder = msgspec.msgpack.Decoder(Envelope)
+_decoder, _encoder = msgspec.msgpack.Decoder(Envelope), msgspec.msgpack.Encoder()
 _logger = logging.getLogger(__name__)
 
 _REPLY_PRIORITY = 1 << 62  # Catching up must not delay a round's tiles.
 _PROBE_PRIORITY = -_REPLY_PRIORITY  # A busy link must not count as failed.
 _PROBE_BODY = bytes(MIN_BULK_BODY_BYTES)
+_UPLOAD_TOPICS = Topic.PROPOSAL, Topic.ADMISSION  # New uploads cause these even while the rounds are blocked.
 
 
 class Mailbox:
@@ -57,8 +58,10 @@ class Mailbox:
 
     def add_message(self, message: RoundMessage, body: Buffer) -> None:
         self.queues[message.topic].put_nowait((message, body))
-        self.first_arrivals[message.topic].set()
-        self.arrival_times.setdefault(message.topic, {})[message.sender_rank] = get_time()
+        if (times := self.arrival_times.get(message.topic)) is None:
+            times = self.arrival_times[message.topic] = {}
+            self.first_arrivals[message.topic].set()
+        times[message.sender_rank] = get_time()
 
 
 @dataclass
@@ -103,6 +106,7 @@ class Peers:
         self._pending_requests: dict[str, _PendingRequest] = {}
         self._other_history_addresses: set[str] = set()
         self._last_probed_address = ""
+        self._sender_record, self._last_commit = view.record, view.record.ancestry.get_last_commit()
         network.set_receiver(self._receive_message)
         network.set_failure_handler(self.heartbeats.expire_address)
 
@@ -115,9 +119,9 @@ class Peers:
     def send_message(
         self, addresses: Iterable[str], message: PeerMessage, body: Buffer = b"", priority: int = 0
     ) -> None:
-        record = self._view.record
-        envelope = Envelope(record.lineage_id, record.ancestry.get_last_commit(), message)
-        header = msgspec.msgpack.encode(envelope)
+        if (record := self._view.record) is not self._sender_record:
+            self._sender_record, self._last_commit = record, record.ancestry.get_last_commit()
+        header = _encoder.encode(Envelope(record.lineage_id, self._last_commit, message))
         for address in addresses:
             if address == self._info.peer_address:
                 self._dispatch_message(message, body)
@@ -219,6 +223,8 @@ class Peers:
                 self._handle_history_probe(envelope.message)
             return
         match message := envelope.message:
+            case RoundMessage():  # Nearly all messages are.
+                self._store_round_message(message, body)
             case Heartbeat(info=info) | HeartbeatDigest(relay=info) if self._view.is_of_other_history(
                 info, envelope.last_commit
             ):
@@ -228,16 +234,20 @@ class Peers:
             case _:
                 self._dispatch_message(message, body)
 
+    def _store_round_message(self, message: RoundMessage, body: Buffer) -> None:
+        if (message.epoch, message.version) < self._oldest_position:
+            return
+        mailbox = self.get_mailbox(message.epoch, message.version)
+        if message.topic not in mailbox.arrival_times:
+            self._signal.notify()  # It may start the round on this member.
+        mailbox.add_message(message, body)
+        if message.topic not in _UPLOAD_TOPICS:
+            self._activity.record_progress()
+
     def _dispatch_message(self, message: PeerMessage, body: Buffer) -> None:
         match message:
-            case RoundMessage() if (message.epoch, message.version) >= self._oldest_position:
-                mailbox = self.get_mailbox(message.epoch, message.version)
-                if message.topic not in mailbox.arrival_times:
-                    self._signal.notify()  # It may start the round on this member.
-                mailbox.add_message(message, body)
-                # New uploads cause these two even while the rounds are blocked.
-                if message.topic not in (Topic.PROPOSAL, Topic.ADMISSION):
-                    self._activity.record_progress()
+            case RoundMessage():
+                self._store_round_message(message, body)
             case Heartbeat() if message.info.member_id != self._info.member_id:
                 self._other_history_addresses.discard(message.info.peer_address)
                 self.heartbeats.receive_heartbeat(message)

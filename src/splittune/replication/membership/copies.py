@@ -34,15 +34,24 @@ def count_copies(record: PoolRecord, heartbeats: Mapping[str, Heartbeat], tile_s
     if any(coverage.epoch > record.commit_epoch for coverage in coverages.values()):
         return min(max_count, sum(heartbeat.has_intact_log for heartbeat in heartbeats.values()))
 
+    versions = record.snapshot_version, record.version
+    coverages = {
+        key: coverage for key, coverage in coverages.items() if coverage.epoch == record.commit_epoch
+    }
+    held_pieces = {key: coverage.get_pieces(*versions, is_holder=True) for key, coverage in coverages.items()}
+    # Few disks have a snapshot of all parts, so the work for a set of holders hardly grows with the pool.
+    other_pieces = {
+        key: pieces
+        for key, coverage in coverages.items()
+        if (pieces := coverage.get_pieces(*versions, is_holder=False))
+    }
+
     def count_set_copies(ranks: frozenset[int]) -> int:
-        holder_ids = {record.holders[rank].member_id for rank in ranks}
-        versions = record.snapshot_version, record.version
+        holder_ids = [record.holders[rank].member_id for rank in ranks]
         pieces_by_count = [get_all_pieces(*versions)] + [0] * max_count  # Those with at least so many copies.
-        for member_id, coverage in coverages.items():
-            if coverage.epoch == record.commit_epoch:
-                pieces = coverage.get_pieces(*versions, is_holder=member_id in holder_ids)
-                for count in range(max_count, 0, -1):
-                    pieces_by_count[count] |= pieces_by_count[count - 1] & pieces
+        for pieces in (other_pieces | {key: held_pieces.get(key, 0) for key in holder_ids}).values():
+            for count in range(max_count, 0, -1):
+                pieces_by_count[count] |= pieces_by_count[count - 1] & pieces
         # A heartbeat may precede its sender's last write. A quorum has max_count holders, in 2 zones.
         zones = {record.holders[rank].zone for rank in ranks}
         absent_zones = {record.holders[rank].zone for rank in ranks - writer_ranks}

@@ -28,6 +28,7 @@ from splittune.replication.rounds.runner import EpochRunner
 _HEARTBEATS_PER_TIMEOUT = 5
 _MIN_INTERVAL_SECONDS = 0.005
 _MIN_INTERVAL_SECONDS_PER_PEER = 0.001
+_DECISION_SECONDS_PER_MEMBER = 0.004  # Between periodic decisions, whose cost grows with the pool.
 _MAX_TIMEOUT_FACTOR = 8
 _CONCURRENT_PROPOSER_COUNT = 8
 _DIAGNOSIS_FRACTION = 0.25  # Of the lag timeout. After waiting that long, a member looks for the cause.
@@ -129,18 +130,23 @@ class Supervisor:
             previous = self._send_heartbeat()
             self.update_availability()
             send_time = get_time()
-            while (
-                get_time() < (deadline := send_time + self._get_heartbeat_interval_seconds())
-                and previous.failed_epoch == self._lifecycle.state.failed_epoch
-                and previous.is_leaving == self._lifecycle.state.is_leaving
-                and previous.reachable_member_ids == {previous.info.member_id, *peers.get_heartbeats()}
-                and not peers.heartbeats.is_send_due
+            while not (is_changed := self._has_urgent_change(previous)) and get_time() < (
+                deadline := send_time + self._get_heartbeat_interval_seconds()
             ):
                 timeout_seconds = min(deadline, peers.heartbeats.get_next_expiry_time()) - get_time()
                 await peers.membership_signal.wait(max(timeout_seconds, _MIN_INTERVAL_SECONDS))
-            if get_time() < deadline:
+            if is_changed:
                 peers.membership_signal.notify()
                 await self._limit_rate(send_time)
+
+    def _has_urgent_change(self, previous: Heartbeat) -> bool:
+        peers, state = self._context.peers, self._lifecycle.state
+        return (
+            previous.failed_epoch != state.failed_epoch
+            or previous.is_leaving != state.is_leaving
+            or previous.reachable_member_ids != {previous.info.member_id, *peers.get_heartbeats()}
+            or peers.heartbeats.is_send_due
+        )
 
     async def run_reconfiguration_loop(self) -> None:
         context, runner = self._context, self._runner
@@ -174,7 +180,8 @@ class Supervisor:
             if is_boundary_needed and not is_due:
                 await context.signal.wait_until(lambda: runner.is_between_rounds, self._interval_seconds)
             else:
-                await context.peers.membership_signal.wait(self._interval_seconds * 0.6)
+                quiet_seconds = 0.0 if change else _DECISION_SECONDS_PER_MEMBER * len(record.members)
+                await context.peers.membership_signal.wait(max(self._interval_seconds * 0.6, quiet_seconds))
                 await self._limit_rate(decision_time)
 
     async def _limit_rate(self, start_time: float) -> None:

@@ -1,9 +1,11 @@
 """Which steps a round admits, and the rows that record them. No I/O."""
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+import struct
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import lru_cache
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, pairwise
 
 import numpy as np
 import numpy.typing as npt
@@ -13,24 +15,16 @@ from splittune.engine.progress import RunningTotals, build_round_progress
 from splittune.protocol.control import Command
 from splittune.protocol.identifiers import HASH_SIZE_BYTES, derive_device_key, derive_seed, extend_chain_hash
 from splittune.protocol.messages import NOTE_KEY_SIZE_BYTES
-from splittune.protocol.step_records import is_uploaded
+from splittune.protocol.step_records import REHEARSAL_DEVICE_KEYS, is_uploaded
 from splittune.replication.formats.peer_messages import StepGroup
 from splittune.replication.interface import MemberSettings, PendingStep
 from splittune.replication.state.ledger import Ledger, LedgerUpdate
-from splittune.replication.state.session_table import SESSION_DTYPE
+from splittune.replication.state.session_table import SESSION_DTYPE, SESSION_POSITION
 from splittune.replication.state.step_observations import encode_observations
 
 _HASH = f"V{HASH_SIZE_BYTES}"
-_IDENTITY_DTYPE = np.dtype(
-    [
-        ("device_key", "<u8"),
-        ("site_key", "<u8"),
-        ("sequence", "<i8"),
-        ("ticket_version", "<i8"),
-        ("token_count", "<i8"),
-        ("chain_hash", _HASH),
-    ]
-)
+# A step's device_key, site key, sequence, ticket_version, token_count and chain_hash.
+_IDENTITY = struct.Struct(f"<QQqqq{HASH_SIZE_BYTES}s")
 _SCORE_DTYPE = np.dtype(
     [
         ("device_key", "<u8"),
@@ -44,6 +38,7 @@ _SCORE_DTYPE = np.dtype(
         ("note_key_count", "<u2"),
     ]
 )
+_MIN_GENERATED_KEY = REHEARSAL_DEVICE_KEYS.start
 _MAX_RECORDED_STALENESS = np.iinfo(np.uint16).max
 _ORDINARY_STEP_TOKENS = 256  # The default of `device.max_step_tokens`, for which the timeouts are chosen.
 _derive_site_key = lru_cache(4_096)(derive_device_key)
@@ -67,8 +62,8 @@ def estimate_length_ratio(token_count: int) -> float:
 
 def encode_identities(steps: Sequence[PendingStep]) -> bytes:
     """Return what the coordinator needs to know about steps in order to admit them."""
-    rows = [
-        (
+    return b"".join(
+        _IDENTITY.pack(
             s.device_key,
             _derive_site_key(s.site),
             s.sequence,
@@ -77,8 +72,20 @@ def encode_identities(steps: Sequence[PendingStep]) -> bytes:
             s.chain_hash,
         )
         for s in steps
-    ]
-    return np.array(rows, _IDENTITY_DTYPE).tobytes()
+    )
+
+
+@dataclass(slots=True)
+class _Steps:
+    """Lists of integers, which unlike a tuple for each step start no garbage collection."""
+
+    device_keys: list[int] = field(default_factory=list)
+    token_counts: list[int] = field(default_factory=list)
+    previous_step_numbers: list[int] = field(default_factory=list)  # Of each step's device; 0 for none.
+
+    def count_uploaded_tokens(self, start: int = 0) -> int:
+        pairs = zip(self.device_keys[start:], self.token_counts[start:], strict=True)
+        return sum([token_count for key, token_count in pairs if key < _MIN_GENERATED_KEY])
 
 
 class StepSelection:
@@ -93,61 +100,50 @@ class StepSelection:
         self.token_counts: dict[int, int] = {}  # By rank.
         self._ledger = ledger
         self._settings = settings
-        self._identities: dict[int, npt.NDArray[np.void]] = {}  # By rank.
+        self._steps: dict[int, _Steps] = {}  # By rank.
         self._device_keys: set[int] = set()
         self._uploaded_token_count = 0
-        self._previous_step_numbers: list[int] = []  # Of each step's device; 0 for none. Set by `close`.
+        self._previous_step_numbers: list[int] = []  # Of all steps. Set by `close`.
 
     def admit_steps(self, proposals: Mapping[int, bytes], earlier: Sequence["StepSelection"]) -> list[bytes]:
-        """Return the results for each of proposals, which maps ranks to their `encode_identities`."""
-        steps = np.frombuffer(b"".join(proposals.values()), _IDENTITY_DTYPE)
-        step_counts = [len(proposal) // _IDENTITY_DTYPE.itemsize for proposal in proposals.values()]
-        budget = self._ledger.control.token_budget
-        # Generated steps spend neither the budget nor the round's share of it.
-        remaining_count = budget + self._ledger.generated_token_count - self._ledger.token_count
-        remaining_count -= sum(selection._uploaded_token_count for selection in earlier)
-        results = self._check_steps(steps, is_finished=remaining_count <= 0)
-        # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
-        for selection in (*earlier, self):
-            results[_find_indexes(steps["device_key"], selection._device_keys)] = AdmissionResult.DUPLICATE
+        """Return the results for each of proposals, which maps ranks to their `encode_identities`.
 
-        # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
-        queue_indexes = np.concatenate([np.arange(count) for count in step_counts])
-        candidates = np.lexsort((queue_indexes, steps["ticket_version"]))
-        candidates = candidates[results[candidates] == AdmissionResult.ADMITTED.value]
-        results[candidates] = AdmissionResult.DUPLICATE
-        candidates = candidates[np.sort(np.unique(steps["device_key"][candidates], return_index=True)[1])]
-        is_counted = is_uploaded(steps)[candidates]
-        token_counts = steps["token_count"][candidates] * is_counted
-        values = self._ledger.control.get_setting_values()
+        Most calls have a few dozen steps, for which array operations are slower than loops (journal/2060).
+        """
+        ledger, budget = self._ledger, self._ledger.control.token_budget
+        # Generated steps spend neither the budget nor the round's share of it.
+        remaining_count = budget + ledger.generated_token_count - ledger.token_count
+        remaining_count -= sum(selection._uploaded_token_count for selection in earlier)
+        values = ledger.control.get_setting_values()
         min_round_count = int(values.get("training.min_round_count", self._settings.min_round_count))
         token_limit = min(max(1, budget // min_round_count), remaining_count)
-        token_limit -= self._uploaded_token_count
-        is_within_limit = (np.cumsum(token_counts) - token_counts < token_limit) | ~is_counted
-        results[candidates] = np.where(
-            is_within_limit, AdmissionResult.ADMITTED.value, AdmissionResult.DEFERRED.value
+        results, steps, versions = self._check_steps(
+            b"".join(proposals.values()), earlier, is_finished=remaining_count <= 0
         )
-        self.is_size_limited |= not is_within_limit.all()
-
-        starts = list(accumulate(step_counts[:-1]))
-        all_results = np.split(results, starts)
-        for rank, rank_steps, rank_results in zip(
-            proposals, np.split(steps, starts), all_results, strict=True
-        ):
-            self._append_steps(rank, rank_steps[rank_results == AdmissionResult.ADMITTED.value])
-        return [rank_results.tobytes() for rank_results in all_results]
+        step_counts = [len(proposal) // _IDENTITY.size for proposal in proposals.values()]
+        free_count = token_limit - self._uploaded_token_count
+        if sum(steps.token_counts) >= free_count or len(set(steps.device_keys)) < len(results):
+            # A full round admits the oldest tickets, and alternates between ranks among equally old ones.
+            queue_indexes = [index for count in step_counts for index in range(count)]
+            order = sorted(range(len(results)), key=lambda index: (versions[index], queue_indexes[index]))
+            self._limit_steps(results, steps, order, free_count)
+        ranges = list(pairwise(accumulate(step_counts, initial=0)))
+        for rank, (start, end) in zip(proposals, ranges, strict=True):
+            self._append_steps(rank, steps, [index for index in range(start, end) if not results[index]])
+        return [bytes(results[start:end]) for start, end in ranges]
 
     def count_longest_step_tokens(self, ranks: Iterable[int]) -> int:
-        return max((int(self._identities[rank]["token_count"].max(initial=0)) for rank in ranks), default=0)
+        return max((max(self._steps[rank].token_counts, default=0) for rank in ranks), default=0)
 
     def close(self, step_counts: Mapping[int, int], earlier: Sequence["StepSelection"]) -> RoundProgress:
         """Keep only each rank's leading step_counts[rank] steps, and return the schedule's inputs."""
-        identities = self._identities
-        self._identities, self._device_keys, self.token_counts, self._uploaded_token_count = {}, set(), {}, 0
-        for rank, steps in identities.items():
-            self._append_steps(rank, steps[: step_counts.get(rank, 0)])
-        sessions = self._ledger.get_sessions(np.fromiter(self._device_keys, np.uint64))
-        self._previous_step_numbers = sessions["record"]["step_number"].tolist()
+        for rank, steps in self._steps.items():
+            count = step_counts.get(rank, 0)
+            self._device_keys.difference_update(steps.device_keys[count:])
+            self._uploaded_token_count -= steps.count_uploaded_tokens(count)
+            self.token_counts[rank] -= sum(steps.token_counts[count:])
+            del steps.device_keys[count:], steps.token_counts[count:], steps.previous_step_numbers[count:]
+            self._previous_step_numbers += steps.previous_step_numbers
         return build_round_progress(
             self._settings.schedule,
             self._sum_totals(earlier),
@@ -157,33 +153,73 @@ class StepSelection:
             self._ledger.control.get_setting_values(),
         )
 
-    def _check_steps(self, steps: npt.NDArray[np.void], *, is_finished: bool) -> npt.NDArray[np.uint8]:
+    def _check_steps(
+        self, identities: bytes, earlier: Sequence["StepSelection"], *, is_finished: bool
+    ) -> tuple[bytearray, _Steps, list[int]]:
+        """Return each step's result if it were the round's next, the steps, and their tickets' versions."""
         ledger, control = self._ledger, self._ledger.control
-        sessions = ledger.get_sessions(steps["device_key"])
-        staleness = self.version - 1 - steps["ticket_version"]
         max_staleness = min(self._settings.max_staleness_versions, _MAX_RECORDED_STALENESS)
+        valid_versions = range(self.version - 1 - max_staleness, self.version)
         paused_keys = {
             _derive_site_key(site) for site, rate in control.site_steps_per_second.items() if rate == 0
         }
-        # Later assignments take precedence.
-        results = np.full(len(steps), AdmissionResult.ADMITTED, np.uint8)
-        results[(staleness < 0) | (staleness > max_staleness)] = AdmissionResult.STALE
-        results[_find_indexes(steps["site_key"], paused_keys)] = AdmissionResult.PAUSED
-        if control.is_paused or control.is_access_unconfirmed:
-            results[:] = AdmissionResult.PAUSED
-        if is_finished:
-            results[:] = AdmissionResult.FINISHED
-        results[_find_indexes(steps["device_key"], ledger.revoked_device_keys)] = AdmissionResult.REVOKED
-        results[steps["sequence"] != sessions["record"]["sequence"] + 1] = AdmissionResult.OUT_OF_ORDER
-        results[steps["chain_hash"] != sessions["chain_hash"]] = AdmissionResult.OUT_OF_ORDER
-        return results
+        is_paused, revoked_keys = (
+            control.is_paused or control.is_access_unconfirmed,
+            ledger.revoked_device_keys,
+        )
+        words = np.frombuffer(identities, "<u8").reshape(-1, _IDENTITY.size // 8)
+        steps, results, versions = _Steps(words[:, 0].tolist()), bytearray(), []
+        # No device has an ack of an uncommitted round, so its next step cannot have arrived yet.
+        duplicate_keys = set[int]().union(
+            *(selection._device_keys.intersection(steps.device_keys) for selection in (*earlier, self))
+        )
+        sessions = SESSION_POSITION.iter_unpack(ledger.get_sessions(words[:, 0]).tobytes())
+        for identity, session in zip(_IDENTITY.iter_unpack(identities), sessions, strict=True):
+            device_key, site_key, sequence, version, token_count, chain_hash = identity
+            last_step_number, last_sequence, last_chain_hash = session
+            if device_key in duplicate_keys:
+                result = AdmissionResult.DUPLICATE
+            elif sequence != last_sequence + 1 or chain_hash != last_chain_hash:
+                result = AdmissionResult.OUT_OF_ORDER
+            elif device_key in revoked_keys:
+                result = AdmissionResult.REVOKED
+            elif is_finished:
+                result = AdmissionResult.FINISHED
+            elif is_paused or site_key in paused_keys:
+                result = AdmissionResult.PAUSED
+            else:
+                result = AdmissionResult.ADMITTED if version in valid_versions else AdmissionResult.STALE
+            results.append(result)
+            versions.append(version)
+            steps.token_counts.append(token_count)
+            steps.previous_step_numbers.append(last_step_number)
+        return results, steps, versions
 
-    def _append_steps(self, rank: int, steps: npt.NDArray[np.void]) -> None:
-        earlier_steps, token_count = self._identities.get(rank, steps[:0]), int(steps["token_count"].sum())
-        self._identities[rank] = np.frombuffer(earlier_steps.tobytes() + steps.tobytes(), _IDENTITY_DTYPE)
-        self.token_counts[rank] = self.token_counts.get(rank, 0) + token_count
-        self._uploaded_token_count += token_count - _sum_generated_tokens(steps)
-        self._device_keys.update(steps["device_key"].tolist())
+    def _limit_steps(
+        self, results: bytearray, steps: _Steps, order: list[int], free_token_count: int
+    ) -> None:
+        """Leave each device its first step in order, and defer the uploads that start past the limit."""
+        device_keys = set()
+        for index in order:
+            if results[index] != AdmissionResult.ADMITTED:
+                continue
+            if (device_key := steps.device_keys[index]) in device_keys:
+                results[index] = AdmissionResult.DUPLICATE
+            elif device_key < _MIN_GENERATED_KEY:
+                if free_token_count <= 0:
+                    results[index], self.is_size_limited = AdmissionResult.DEFERRED, True
+                free_token_count -= steps.token_counts[index]
+            device_keys.add(device_key)
+
+    def _append_steps(self, rank: int, steps: _Steps, indexes: list[int]) -> None:
+        admitted = self._steps[rank] = self._steps.get(rank) or _Steps()
+        start = len(admitted.device_keys)
+        admitted.device_keys += [steps.device_keys[index] for index in indexes]
+        admitted.token_counts += [steps.token_counts[index] for index in indexes]
+        admitted.previous_step_numbers += [steps.previous_step_numbers[index] for index in indexes]
+        self._device_keys.update(admitted.device_keys[start:])
+        self.token_counts[rank] = self.token_counts.get(rank, 0) + sum(admitted.token_counts[start:])
+        self._uploaded_token_count += admitted.count_uploaded_tokens(start)
 
     def _sum_totals(self, earlier: Sequence["StepSelection"]) -> RunningTotals:
         ledger = self._ledger
@@ -199,10 +235,6 @@ class StepSelection:
 
 def _sum_generated_tokens(steps: npt.NDArray[np.void]) -> int:
     return int(steps["token_count"][~is_uploaded(steps)].sum())
-
-
-def _find_indexes(keys: npt.NDArray[np.uint64], selected_keys: Set[int]) -> list[int]:
-    return [index for index, key in enumerate(keys.tolist()) if key in selected_keys] if selected_keys else []
 
 
 def group_steps(

@@ -24,6 +24,7 @@ from splittune.replication.rounds.plan import AdmissionResult, encode_identities
 _BUSY_ROUNDS = 0.5
 _CAUGHT_UP_ROUNDS = 0.25
 _BATCH_INTERVAL_ROUNDS = 0.07  # Of target_round_seconds.
+_MEMBERS_PER_POLL = 6  # A larger pool has longer intervals, since the coordinator answers each batch.
 _POLLS_PER_BATCH = 5
 _DEFERRED_FRACTION = 1.0  # Of the minus passes. A single server has no exchange to fill (journal/1771).
 
@@ -135,7 +136,7 @@ class StepProposer:
     async def _wait_for_batch(self, *, has_caught_up: bool) -> None:
         """Return when the next batch is due, or when the coordinator may be waiting for it."""
         interval_seconds = _BATCH_INTERVAL_ROUNDS * self._state.settings.target_round_seconds
-        for _ in range(_POLLS_PER_BATCH):
+        for _ in range(max(_POLLS_PER_BATCH, len(self._channel.ranks) // _MEMBERS_PER_POLL)):
             await asyncio.sleep(interval_seconds / _POLLS_PER_BATCH)
             if not has_caught_up and self._has_caught_up(0):
                 return

@@ -28,7 +28,7 @@ from splittune.replication.state.branch_tags import BranchTags
 from splittune.replication.state.control_state import ControlState
 from splittune.replication.state.encoded_pieces import append_binary, insert_binary
 from splittune.replication.state.enrollments import Enrollments
-from splittune.replication.state.session_table import SESSION_DTYPE, Sessions, SessionTable
+from splittune.replication.state.session_table import SESSION_DTYPE, SESSION_POSITION, Sessions, SessionTable
 from splittune.replication.state.statistics import TrainingStatistics
 
 _MAX_UNFLUSHED_ROUND_COUNT = 64  # A disk that lags further copies the earlier records from its peers.
@@ -37,7 +37,6 @@ _RAW_SESSION_DTYPE = np.dtype(
     [(name, f"V{SESSION_DTYPE[name].itemsize}") for name in ("record", "chain_hash")]
 )
 _IMPORTED_SESSION_COUNT = 16_384  # Between two pauses of `iterate_import`.
-_SEQUENCE_OFFSET = dict(STEP_RECORD_DTYPE.fields or ())["sequence"][1]
 
 
 class LedgerUpdate(msgspec.Struct, frozen=True):
@@ -196,9 +195,7 @@ class Ledger:
         DIVERGED is final only if this ledger was current after the request arrived.
         """
         session = self._sessions.get_session(device_key)
-        # Each step comes here twice, and reading a field through NumPy is slower.
-        last_sequence = int.from_bytes(session[_SEQUENCE_OFFSET : _SEQUENCE_OFFSET + 4], "little")
-        last_chain_hash = session[STEP_RECORD_DTYPE.itemsize :]
+        _, last_sequence, last_chain_hash = SESSION_POSITION.unpack(session)
         if sequence == last_sequence + 1 and chain_hash == last_chain_hash:
             return None
         if sequence == last_sequence > 0:

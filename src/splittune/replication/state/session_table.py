@@ -3,6 +3,8 @@
 A sorted index replaces a dict, whose lookups miss the cache, and the digest is incremental (journal/0205).
 """
 
+import struct
+
 import numpy as np
 import numpy.typing as npt
 
@@ -13,12 +15,14 @@ from splittune.replication.formats.row_checksums import compute_row_checksums
 # A device's last committed step, and the chain hash of its list including that step.
 SESSION_DTYPE = np.dtype([("record", STEP_RECORD_DTYPE), ("chain_hash", f"V{HASH_SIZE_BYTES}")])
 Sessions = npt.NDArray[np.void]
+# Its step_number, sequence and chain_hash. Reading a field of one row through NumPy is slower.
+SESSION_POSITION = struct.Struct(f"<Q24xI28x{HASH_SIZE_BYTES}s")
 
 _ROW_DTYPE = np.dtype(f"V{SESSION_DTYPE.itemsize}")  # NumPy copies a structured row field by field.
 _WORD_COUNT = SESSION_DTYPE.itemsize // 8
 _SCRUBBED_ROW_COUNT = 4096  # By each digest.
 # Copying a larger table would stall the event loop, so it reserves address space, which costs no memory.
-_MAX_COPIED_ROW_COUNT, _RESERVED_ROW_COUNT = 1 << 16, 1 << 23
+_MAX_COPIED_ROW_COUNT, _RESERVED_ROW_COUNT = 1 << 12, 1 << 23
 
 
 class SessionTable:

@@ -32,6 +32,8 @@ _DEVICES_PER_MEMBER = 256  # A device has one step in flight.
 _MAX_ROUND_FRACTION = 0.5  # Of a full round's tokens.
 _RETRY_SECONDS = 30.0  # Between two starts.
 _POLL_SECONDS = 0.1
+# Of the event loop, until a round's acks are on the link. Its statistics would delay them (journal/2060).
+_ACK_ITERATION_COUNT = 3
 # These are multiples of target_round_seconds. They keep a hung teacher or disk from stopping the devices.
 _DEFERRAL_ROUNDS = 2
 _TEACHER_TIMEOUT_ROUNDS = 100
@@ -90,6 +92,8 @@ class RehearsalService:
             with contextlib.suppress(TimeoutError):  # Deferred devices start no round.
                 async with asyncio.timeout(_POLL_SECONDS if rehearsal.is_overdue else None):
                     await self._has_new_round.wait()
+            for _ in range(_ACK_ITERATION_COUNT):
+                await asyncio.sleep(0)
             self._has_new_round.clear()
             status = self._member.get_status()
             member_ids = [info.member_id for info in status.members]

@@ -24,7 +24,7 @@ RECORD_SIZE_BYTES = 1 << 20
 MAX_HEADER_SIZE_BYTES = 1 << 28
 MAX_BODY_SIZE_BYTES = (1 << 32) - 1
 _PREFIX = struct.Struct("<II")
-_NONCE_SIZE_BYTES = 12
+_NONCE = struct.Struct("<Q4x")
 _TAG_SIZE_BYTES = 16
 _MAX_ZEROED_BYTES = 1 << 12
 _READ_AHEAD_BYTES = 1 << 18  # Lets one system call read a tile's whole frame.
@@ -45,14 +45,20 @@ def _allocate_buffer(size_bytes: int) -> memoryview:
 
 
 def _split_records(content: memoryview) -> list[memoryview]:
+    if len(content) <= RECORD_SIZE_BYTES:
+        return [content] if content else []
     return [content[start : start + RECORD_SIZE_BYTES] for start in range(0, len(content), RECORD_SIZE_BYTES)]
+
+
+def _iterate_nonces() -> Iterator[bytes]:
+    return map(_NONCE.pack, itertools.count())
 
 
 class FrameWriter:
     def __init__(self, key: bytes) -> None:
         self._cipher = AESGCM(key)
         self._buffer = _allocate_buffer(_BUFFER_SIZE_BYTES)
-        self._record_count = 0
+        self._nonces = _iterate_nonces()
 
     def encode_frame(self, header: bytes, body: Buffer) -> Iterator[memoryview]:
         """Yield the frame in chunks of about one record, each valid until the next is requested.
@@ -68,9 +74,8 @@ class FrameWriter:
             if offset + size_bytes > _BUFFER_SIZE_BYTES:
                 yield self._buffer[:offset]
                 offset = 0
-            nonce = self._record_count.to_bytes(_NONCE_SIZE_BYTES, "little")
-            self._record_count += 1
-            self._cipher.encrypt_into(nonce, plaintext, prefix, self._buffer[offset : offset + size_bytes])
+            ciphertext = self._buffer[offset : offset + size_bytes]
+            self._cipher.encrypt_into(next(self._nonces), plaintext, prefix, ciphertext)
             offset += size_bytes
         yield self._buffer[:offset]
 
@@ -94,8 +99,11 @@ class FrameReader:
     def add_bytes(self, size_bytes: int) -> None:
         """Deliver each (header, body) that size_bytes in `get_buffer` complete. Raises InvalidFrameError."""
         start, end = 0, self._unread_bytes + size_bytes
-        while (stop := start + self._required_bytes) <= end:
-            self._required_bytes, start = self._parser.send(self._buffer[start:stop]), stop
+        try:
+            while (stop := start + self._required_bytes) <= end:
+                self._required_bytes, start = self._parser.send(self._buffer[start:stop]), stop
+        except InvalidTag:
+            raise InvalidFrameError("a record failed authentication") from None
         self._unread_bytes = end - start
         if 0 < start < end:
             self._buffer[: end - start] = self._buffer[start:end]
@@ -105,25 +113,21 @@ def _parse_frames(
     cipher: AESGCM, deliver_message: Callable[[bytes, Buffer], None]
 ) -> Generator[int, memoryview, None]:
     """Yield the size of each prefix and record, and receive its bytes."""
-    record_indexes = itertools.count()
-
-    def decrypt_record(ciphertext: memoryview, prefix: bytes, plaintext: memoryview) -> None:
-        index = next(record_indexes)
-        try:
-            cipher.decrypt_into(index.to_bytes(_NONCE_SIZE_BYTES, "little"), ciphertext, prefix, plaintext)
-        except InvalidTag:
-            raise InvalidFrameError(f"record {index} failed authentication") from None
-
+    nonces = _iterate_nonces()
     while True:
         prefix = bytes((yield _PREFIX.size))
         header_size_bytes, body_size_bytes = _PREFIX.unpack(prefix)
         if header_size_bytes > MAX_HEADER_SIZE_BYTES:
             raise InvalidFrameError(f"{header_size_bytes=} exceeds {MAX_HEADER_SIZE_BYTES}")
-        header = _allocate_buffer(header_size_bytes)
-        for plaintext in _split_records(header) or [header]:
-            decrypt_record((yield len(plaintext) + _TAG_SIZE_BYTES), prefix, plaintext)
-        body = _allocate_buffer(body_size_bytes)
-        for plaintext in _split_records(body):
-            decrypt_record((yield len(plaintext) + _TAG_SIZE_BYTES), prefix, plaintext)
-        deliver_message(bytes(header), body or b"")
-        del header, body, plaintext  # An idle connection must not retain its last message.
+        header_records = []
+        for start in range(0, header_size_bytes or 1, RECORD_SIZE_BYTES):
+            size_bytes = min(header_size_bytes - start, RECORD_SIZE_BYTES) + _TAG_SIZE_BYTES
+            header_records.append(cipher.decrypt(next(nonces), (yield size_bytes), prefix))
+        body: Buffer = b""
+        if body_size_bytes:
+            body = _allocate_buffer(body_size_bytes)
+            for plaintext in _split_records(body):
+                cipher.decrypt_into(next(nonces), (yield len(plaintext) + _TAG_SIZE_BYTES), prefix, plaintext)
+            del plaintext
+        deliver_message(b"".join(header_records), body)
+        del header_records, body  # An idle connection must not retain its last message.

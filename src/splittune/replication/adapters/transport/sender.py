@@ -1,6 +1,7 @@
 """One outbound connection, with its queue and its task."""
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 import logging
@@ -8,7 +9,7 @@ import select
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -40,6 +41,12 @@ class _Message(NamedTuple):
     queued_at_seconds: float
     header: bytes
     body: Buffer
+
+
+class _Stream(NamedTuple):
+    connection: socket.socket
+    writer: FrameWriter
+    poller: "select.poll"  # The peer never writes, so any event means that it is gone.
 
 
 @dataclass
@@ -84,6 +91,9 @@ class Sender:
         self._on_connection_lost = on_connection_lost
         self._messages: list[_Message] = []  # A heap.
         self._current_message: _Message | None = None  # Partly written, and not in the heap.
+        self._current_chunks: Iterable[memoryview] = ()  # The rest of its frame.
+        self._idle_stream: _Stream | None = None  # Set while the task waits for a message.
+        self._key_bytes = 0  # Written with the connection's key.
         self._message_sequences = itertools.count()
         self._has_changed = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
@@ -93,8 +103,21 @@ class Sender:
         self._logged_failure = ""
 
     def queue_message(self, header: bytes, body: Buffer, priority: int) -> None:
-        sequence = next(self._message_sequences)
-        heapq.heappush(self._messages, _Message(priority, sequence, time.monotonic(), header, body))
+        """Write at once on an idle connection, which saves three iterations of the event loop."""
+        stream, unsent_chunk = self._idle_stream, None
+        self._idle_stream = None
+        if stream and self._can_write_at_once(stream, len(header) + len(body)):
+            [unsent_chunk] = stream.writer.encode_frame(header, body)
+            with contextlib.suppress(OSError):  # The task's next attempt fails too.
+                unsent_chunk = self._send_bytes(stream.connection, unsent_chunk)
+            if not unsent_chunk:
+                self._idle_stream = stream
+                return
+        message = _Message(priority, next(self._message_sequences), time.monotonic(), header, body)
+        if unsent_chunk:
+            self._current_message, self._current_chunks = message, [unsent_chunk]
+        else:
+            heapq.heappush(self._messages, message)
         self._has_changed.set()
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._run_connections())
@@ -120,6 +143,15 @@ class Sender:
     def is_idle(self) -> bool:
         """Whether it has no connection and makes no attempt to connect."""
         return self._task is None or self._task.done()
+
+    def _can_write_at_once(self, stream: _Stream, size_bytes: int) -> bool:
+        return (
+            size_bytes <= RECORD_SIZE_BYTES
+            and self._key_bytes < _MAX_BYTES_PER_KEY
+            and not (self._should_reconnect or self._is_closed)
+            and (self._uplink is None or self._uplink.is_free(size_bytes))
+            and not stream.poller.poll(0)
+        )
 
     async def _run_connections(self) -> None:
         probe_count = 0  # Remaining attempts that need no queued message and no delay.
@@ -161,7 +193,7 @@ class Sender:
         loop, descriptor = asyncio.get_running_loop(), connection.fileno()
         poller = select.poll()
         poller.register(connection, select.POLLIN)
-        writer, key_bytes, is_peer_gone = FrameWriter(key), 0, False
+        writer, self._key_bytes, is_peer_gone = FrameWriter(key), 0, False
         timer: asyncio.TimerHandle
 
         def wake_if_idle() -> None:
@@ -179,41 +211,39 @@ class Sender:
         timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, wake_if_idle)
         loop.add_reader(descriptor, wake_on_close)
         try:
-            while key_bytes < _MAX_BYTES_PER_KEY:
+            while self._key_bytes < _MAX_BYTES_PER_KEY:
                 if not self._messages and not is_peer_gone:
                     self._has_changed.clear()
+                    self._idle_stream = _Stream(connection, writer, poller)
                     await self._has_changed.wait()
-                if self._messages:
+                    self._idle_stream = None
+                if self.has_queued_messages:
                     await self._wait_for_turn()
-                # The peer never writes, so any event means that it is gone. One more send would still
-                # succeed, and lose the first message to a restarted peer.
+                # One more send would still succeed, and lose the first message to a restarted peer.
                 if poller.poll(0):
                     raise ConnectionResetError("the peer closed the connection")
-                if not self._messages:
+                if not self.has_queued_messages:
                     return
-                key_bytes += await self._write_next_message(connection, writer)
+                await self._write_next_message(connection, writer)
                 if self._messages and self._uplink is None:  # Otherwise the next turn yields.
                     await asyncio.sleep(0)
         finally:
+            if self._current_message:  # The next connection repeats it.
+                heapq.heappush(self._messages, self._current_message)
+            self._idle_stream, self._current_message, self._current_chunks = None, None, ()
             timer.cancel()
             loop.remove_reader(descriptor)
 
-    async def _write_next_message(self, connection: socket.socket, writer: FrameWriter) -> int:
-        """Return the size of its frame. After an exception, the message is queued again."""
-        message = self._current_message = heapq.heappop(self._messages)
-        frame_bytes = 0
-        try:
-            for chunk in writer.encode_frame(message.header, message.body):
-                if frame_bytes:
-                    await self._wait_for_turn()
-                frame_bytes += len(chunk)
-                await self._write_chunk(connection, chunk, message.queued_at_seconds)
-        except BaseException:
-            heapq.heappush(self._messages, message)
-            raise
-        finally:
-            self._current_message = None
-        return frame_bytes
+    async def _write_next_message(self, connection: socket.socket, writer: FrameWriter) -> None:
+        """Finish the current message, if there is one. After an exception, it is still the current one."""
+        if (message := self._current_message) is None:
+            message = self._current_message = heapq.heappop(self._messages)
+            self._current_chunks = writer.encode_frame(message.header, message.body)
+        for index, chunk in enumerate(self._current_chunks):
+            if index:
+                await self._wait_for_turn()
+            await self._write_chunk(connection, chunk, message.queued_at_seconds)
+        self._current_message, self._current_chunks = None, ()
 
     async def _write_chunk(
         self, connection: socket.socket, chunk: memoryview, queued_at_seconds: float
@@ -222,15 +252,19 @@ class Sender:
             if self._should_reconnect or self._is_expired(queued_at_seconds):
                 raise ConnectionAbortedError("the connection was abandoned")
             try:
-                sent_bytes = connection.send(chunk)
+                chunk = self._send_bytes(connection, chunk)
             except BlockingIOError:
                 await wait_until_ready(connection, for_write=True, timeout_seconds=RETRY_INTERVAL_SECONDS)
-                continue
-            self._counters.sent_bytes += sent_bytes
-            self._progress_at_seconds = time.monotonic()
-            if self._uplink is not None:
-                self._uplink.record_write(connection, sent_bytes)
-            chunk = chunk[sent_bytes:]
+
+    def _send_bytes(self, connection: socket.socket, chunk: memoryview) -> memoryview:
+        """Return the part of chunk that the kernel has not accepted."""
+        sent_bytes = connection.send(chunk)
+        self._counters.sent_bytes += sent_bytes
+        self._key_bytes += sent_bytes
+        self._progress_at_seconds = time.monotonic()
+        if self._uplink is not None:
+            self._uplink.record_write(connection, sent_bytes)
+        return chunk[sent_bytes:]
 
     async def _wait_for_turn(self) -> None:
         if self._uplink is not None:

@@ -13,6 +13,7 @@ import termios
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 # An urgent message waits behind at most this much: 21 ms at 150 MB/s. A smaller window leaves links idle.
@@ -30,9 +31,12 @@ class Demand(NamedTuple):
     size_bytes: int
 
 
-class _Write(NamedTuple):
-    time: float
-    size_bytes: int
+@dataclass(slots=True)
+class _Usage:
+    """One connection's part of the window."""
+
+    connection: socket.socket
+    size_bytes: int = 0
 
 
 def _count_unacknowledged_bytes(connection: socket.socket) -> int:
@@ -45,8 +49,15 @@ def _count_unacknowledged_bytes(connection: socket.socket) -> int:
 class Uplink:
     def __init__(self) -> None:
         self._waiters: dict[asyncio.Future[None], Callable[[], Demand]] = {}
-        self._recent_writes: dict[socket.socket, deque[_Write]] = {}  # Oldest first.
+        self._recent_writes = deque[tuple[float, int, _Usage]]()  # With time and size, oldest first.
+        self._usages: dict[socket.socket, _Usage] = {}
+        self._used_bytes = 0
         self._task: asyncio.Task[None] | None = None
+
+    def is_free(self, size_bytes: int) -> bool:
+        """Return whether a write of size_bytes needs no turn: it fits the window, and overtakes no other."""
+        self._expire_writes()
+        return not self._waiters and self._used_bytes + size_bytes <= WINDOW_BYTES
 
     async def wait_for_turn(self, get_demand: Callable[[], Demand]) -> None:
         """Return when the caller may write. The result of get_demand may change during the wait."""
@@ -60,7 +71,11 @@ class Uplink:
             del self._waiters[turn]
 
     def record_write(self, connection: socket.socket, size_bytes: int) -> None:
-        self._recent_writes.setdefault(connection, deque()).append(_Write(time.monotonic(), size_bytes))
+        if (usage := self._usages.get(connection)) is None:
+            usage = self._usages[connection] = _Usage(connection)
+        usage.size_bytes += size_bytes
+        self._used_bytes += size_bytes
+        self._recent_writes.append((time.monotonic(), size_bytes, usage))
 
     async def _grant_turns(self) -> None:
         while self._waiters:
@@ -75,19 +90,26 @@ class Uplink:
 
     def _count_free_bytes(self, demanded_bytes: int) -> int:
         """Return the free part of the window, or a lower bound of it that exceeds demanded_bytes."""
-        oldest_time, sizes_bytes = time.monotonic() - MAX_AGE_SECONDS, {}
-        for connection, writes in list(self._recent_writes.items()):
-            while writes and writes[0].time < oldest_time:
-                writes.popleft()
-            if writes:
-                sizes_bytes[connection] = sum(write.size_bytes for write in writes)
-            else:
-                del self._recent_writes[connection]
-        free_bytes = WINDOW_BYTES - sum(sizes_bytes.values())
-        for connection, size_bytes in sizes_bytes.items():
+        self._expire_writes()
+        free_bytes = WINDOW_BYTES - self._used_bytes
+        for usage in list(self._usages.values()):
             if free_bytes > demanded_bytes:  # Each further connection would cost a system call.
                 break
-            if not (unacknowledged_bytes := _count_unacknowledged_bytes(connection)):
-                del self._recent_writes[connection]
-            free_bytes += max(size_bytes - unacknowledged_bytes, 0)
+            unacknowledged_bytes = _count_unacknowledged_bytes(usage.connection)
+            free_bytes += max(usage.size_bytes - unacknowledged_bytes, 0)
+            if not unacknowledged_bytes:
+                self._release_bytes(usage, usage.size_bytes)
         return free_bytes
+
+    def _expire_writes(self) -> None:
+        oldest_time, writes = time.monotonic() - MAX_AGE_SECONDS, self._recent_writes
+        while writes and writes[0][0] < oldest_time:
+            _, size_bytes, usage = writes.popleft()
+            if usage.size_bytes:  # Otherwise all its writes were acknowledged.
+                self._release_bytes(usage, size_bytes)
+
+    def _release_bytes(self, usage: _Usage, size_bytes: int) -> None:
+        usage.size_bytes -= size_bytes
+        self._used_bytes -= size_bytes
+        if not usage.size_bytes:
+            del self._usages[usage.connection]
