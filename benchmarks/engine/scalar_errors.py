@@ -26,9 +26,11 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.tiles import TiledTensors
 from splittune.inference.definition import run_back
 from splittune.inference.numpy_operations import NumpyOperations, compute_softmax
+from splittune.job.adapters import get_factor_names
 from splittune.job.settings import JobDirectory
-from splittune.model.job_weights import load_base_weights
+from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import Weights
+from splittune.model.weight_arrays import open_base_arrays
 from splittune.protocol.activations import SUPPORTED_ENCODINGS, encode_passes
 from splittune.protocol.messages import Encoding, StepPayload
 
@@ -55,6 +57,10 @@ def compute_exact_steps(
     with mock.patch("splittune.device.runtime.encode_passes", record_passes):
         sample = StepSample(job, texts, step_count, settings.thread_count)
     exact_weights, scalars = {name: weight.double().numpy() for name, weight in weights.items()}, []
+    for name in weights:
+        down_name, up_name = get_factor_names(name)
+        if down_name in weights:
+            exact_weights[name] += exact_weights[up_name].T @ exact_weights[down_name]
     for start in range(0, step_count, _EXACT_BATCH_STEP_COUNT):
         batch = slice(start, start + _EXACT_BATCH_STEP_COUNT)
         note_lengths = [length for step in sample.steps[batch] for length in step.note_lengths.tolist()]
@@ -115,7 +121,7 @@ def main() -> None:
     settings = EngineSettings.from_job(job.load_settings(), len(os.sched_getaffinity(0)))
     if not arguments.sample_file.exists():
         texts = [json.loads(line)["text"] for line in arguments.notes.read_bytes().splitlines()]
-        weights: Weights = load_base_weights(job)
+        weights: Weights = convert_to_tensors(open_base_arrays(job))
         if arguments.training_steps:
             sample = StepSample(job, texts[1::2], arguments.training_steps, settings.thread_count)
             weights, texts = train_back(settings, weights, sample), texts[::2]
@@ -125,7 +131,7 @@ def main() -> None:
     for precision in arguments.precisions:
         # As in a pool, the calibration uses the base weights.
         with closing(
-            Engine(dataclasses.replace(settings, precision=precision), load_base_weights(job))
+            Engine(dataclasses.replace(settings, precision=precision), open_base_arrays(job))
         ) as engine:
             load_weights(engine, weights)
             for encoding in arguments.encodings:

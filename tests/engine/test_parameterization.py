@@ -20,6 +20,7 @@ from tests.support.engines import (
     generate_payloads,
     generate_weights,
     open_engine,
+    randomize_up_factors,
 )
 
 RANK = 12
@@ -29,10 +30,7 @@ TRAINING = TrainingSettings(adapter_rank=RANK)
 def open_trained_engine(family, **overrides):
     """Return an engine whose up factors have become large since its calibration."""
     engine = Engine(build_settings(family, **overrides), generate_weights(ARCHITECTURES[family]))
-    rng = np.random.default_rng(0)
-    for index, tile in enumerate(engine.tiles):
-        if tile.matrix_name.endswith(".up"):
-            engine.import_tile(index, rng.normal(0, 0.1, tile.shape).astype("<f4").tobytes())
+    randomize_up_factors(engine)
     return closing(engine)
 
 

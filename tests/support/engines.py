@@ -104,6 +104,13 @@ def open_engine(family="neox", **overrides):
     return closing(Engine(build_settings(family, **overrides), generate_weights(ARCHITECTURES[family])))
 
 
+def randomize_up_factors(engine: Engine) -> None:
+    rng = np.random.default_rng(0)
+    for index, tile in enumerate(engine.tiles):
+        if tile.matrix_name.endswith(".up"):
+            engine.import_tile(index, rng.normal(0, 0.1, tile.shape).astype("<f4").tobytes())
+
+
 def generate_payloads(
     architecture: Architecture,
     step_count: int,

@@ -72,6 +72,7 @@ class FrozenMatrices:
                 frozen_weights.build_block_table(blocks),
                 self._workspace.reserve_bytes(PACKING_WORKSPACE_BYTES),
             )
+            self._packed_weights.calibration.record_spacings(name, matrix)
             norms: Array = np.sqrt(np.einsum("ij,ij->j", matrix, matrix))
             return norms[None]
 

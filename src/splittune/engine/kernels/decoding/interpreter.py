@@ -20,7 +20,7 @@ from splittune.engine.kernels.codegen.memory import load_scalar
 from splittune.engine.kernels.decoding import attention, products
 from splittune.engine.kernels.layers import head_norms, rowwise
 from splittune.engine.kernels.products import dispatch
-from splittune.engine.kernels.products.layouts import PassOperands
+from splittune.engine.kernels.products.layouts import ABSENT_PASS, PassOperands
 
 MAX_OPERAND_COUNT = 4
 FIELD_COUNT = len(Matrix._fields)
@@ -120,14 +120,9 @@ def run_instructions(
         elif opcode == Opcode.ROUND:
             dispatch.round_rows(first, second, third, fourth, code.workspace)
         elif opcode == Opcode.ADD_PACKED_PRODUCT:
-            absent, columns = (
-                PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX),
-                (0, third.column_count),
-            )
             if count:
-                dispatch.multiply_passes(
-                    second.address, 0, PassOperands(first, third, third), absent, columns
-                )
+                operands, columns = PassOperands(first, third, third), (0, third.column_count)
+                dispatch.multiply_passes(second.address, 0, operands, ABSENT_PASS, columns)
         elif opcode == Opcode.STORE_KEYS:
             attention.store_keys(first, second, third, fourth, forest)
         elif opcode == Opcode.ATTENTION:

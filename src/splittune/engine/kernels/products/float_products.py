@@ -98,20 +98,6 @@ def multiply_packed(inputs: Matrix, weights: int, bias: int, addend: Matrix, out
 
 
 @compile_kernel
-def multiply_transposed(
-    inputs: Matrix, weights: Matrix, bias: int, is_added: bool, outputs: Matrix, panel_address: int
-) -> None:
-    """Set or add inputs @ weights.T + bias, for a depth of at most 512, using one panel at panel_address."""
-    for start in range(0, weights.row_count, PANEL_WIDTH):
-        panel = Matrix(panel_address, PANEL_STRIDE, weights.column_count, PANEL_WIDTH, ElementType.FLOAT32)
-        transpose_matrix(slice_rows(weights, start, PANEL_WIDTH), panel)
-        columns, column_bias = slice_columns(outputs, start, PANEL_WIDTH), bias + start * FLOAT32_BYTES
-        multiply_packed(
-            inputs, panel_address, column_bias if bias else 0, columns if is_added else ABSENT_MATRIX, columns
-        )
-
-
-@compile_kernel
 def compute_gram(inputs: Matrix, gram: Matrix, panel_address: int) -> None:
     """Set gram = inputs @ inputs.T, using one panel at panel_address. Upper blocks are copied by symmetry."""
     _clear_word_padding(inputs)

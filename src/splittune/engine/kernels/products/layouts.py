@@ -20,7 +20,7 @@ from splittune.engine.kernels.codegen.elements import (
     has_integer_codes,
     has_short_codes,
 )
-from splittune.engine.kernels.codegen.matrices import Matrix, get_address, round_up
+from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Matrix, get_address, round_up
 from splittune.engine.kernels.codegen.vectors import LANE_COUNT, VECTOR_BYTES
 
 PANEL_WIDTH = 64
@@ -43,6 +43,9 @@ class PassOperands(NamedTuple):
     inputs: Matrix
     addend: Matrix  # Optional.
     outputs: Matrix
+
+
+ABSENT_PASS = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
 
 
 @compile_inline

@@ -1,23 +1,37 @@
-"""Packs 64 columns of integer weights."""
+# mypy: disable-error-code="import-untyped, no-untyped-call"
+"""Packs 64 columns of integer weights, and reads those of INT16 back."""
+
+from typing import Any
+
+from numba.core.types import int64
 
 from splittune.engine.kernels.codegen import memory
-from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
+from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel, define_intrinsic
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
     clear_matrix,
+    get_address,
     load_wide,
     round_up,
     slice_rows,
     transpose_matrix,
 )
 from splittune.engine.kernels.codegen.vectors import (
+    FLOATS,
+    INTEGERS,
+    LANE_COUNT,
+    ROUNDING_OFFSET,
+    VECTOR,
     VECTOR_BYTES,
     WIDE_LANE_COUNT,
+    Vector,
     broadcast_wide,
+    emit_broadcast,
     multiply_add,
     reduce_sum,
+    select_less,
 )
 from splittune.engine.kernels.products import int8_operands, int16_operands
 from splittune.engine.kernels.products.layouts import (
@@ -26,8 +40,10 @@ from splittune.engine.kernels.products.layouts import (
     PANEL_STRIDE,
     PANEL_WIDTH,
     ROW_HEADER_BYTES,
+    SCALES_ROW,
     SPAN_COUNT,
     TERMS_OFFSET,
+    TERMS_ROW,
     TOTALS_OFFSET,
     WEIGHT_PANEL_WIDTH,
     WORD_BYTES,
@@ -39,7 +55,8 @@ from splittune.engine.kernels.products.layouts import (
 )
 
 # The rows of a matrix's calibration, which has one column for each input; see `program.calibration`.
-CENTERS_ROW, INPUT_FACTORS_ROW, WEIGHT_FACTORS_ROW, CALIBRATION_ROW_COUNT = range(4)
+CENTERS_ROW, INPUT_FACTORS_ROW, WEIGHT_FACTORS_ROW, SPACINGS_ROW, CALIBRATION_ROW_COUNT = range(5)
+_MIN_EXACT_SPACING = 1.02  # In units of a code. The excess covers the float32 errors of both conversions.
 _ROW_STRIDE = 2 * DEPTH_BLOCK_SIZE + VECTOR_BYTES
 _ROWS_BYTES = PANEL_WIDTH * _ROW_STRIDE
 WORKSPACE_BYTES = _ROWS_BYTES + get_weights_size(DEPTH_BLOCK_SIZE, PANEL_WIDTH, ElementType.INT16)
@@ -93,3 +110,59 @@ def pack_weight_panel(
                     address, memory.load_full_vector(start + row * PANEL_STRIDE + offset)
                 )
                 address += VECTOR_BYTES
+
+
+@compile_inline
+def _load_panel_vector(address: int, depth: int, row: int, column: int) -> Vector:
+    """Load 16 columns from a row of the INT16 panel at address."""
+    row += column // WEIGHT_PANEL_WIDTH * count_panel_rows(round_up(depth, PANEL_WIDTH), ElementType.INT16)
+    return memory.load_full_vector(
+        address + (row * WEIGHT_PANEL_WIDTH + column % WEIGHT_PANEL_WIDTH) * WORD_BYTES
+    )
+
+
+@compile_inline
+def read_terms(address: int, depth: int, bias: int, target: int) -> None:
+    """Write the 64 terms of the INT16 panel at address, plus the optional bias, at the address target."""
+    for column in range(0, PANEL_WIDTH, LANE_COUNT):
+        terms = _load_panel_vector(address, depth, TERMS_ROW, column)
+        if bias:
+            terms += memory.load_full_vector(bias + column * FLOAT32_BYTES)
+        memory.store_full_vector(target + column * FLOAT32_BYTES, terms)
+
+
+@define_intrinsic(VECTOR(VECTOR, int64))
+def _decode_half(builder: Any, words: Vector, shift: Any) -> Vector:
+    """Return the high code of each word if shift is 0, and the low one if it is 16."""
+    shifts = emit_broadcast(builder, builder.trunc(shift, INTEGERS.element))
+    shifted = builder.shl(builder.bitcast(words, INTEGERS), shifts)
+    return builder.sitofp(builder.ashr(shifted, INTEGERS(16)), FLOATS)
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def _clear_fraction(builder: Any, value: Vector) -> Vector:
+    """Return the largest power of two that is at most the magnitude."""
+    return builder.bitcast(builder.and_(builder.bitcast(value, INTEGERS), INTEGERS(0x7F800000)), FLOATS)
+
+
+@compile_kernel
+def widen_panel(address: int, calibration: Matrix, target: int) -> None:
+    """Write the weights of the INT16 panel at address as a float32 panel at target.
+
+    A code is within half a unit of its weight. Where the values of the weight's original type are further
+    apart than a unit, the nearest of them is therefore the exact weight (journal/2000).
+    """
+    depth = calibration.column_count
+    for index in range(depth):
+        row = HEADER_ROW_COUNT + index // (2 * LANE_COUNT) * LANE_COUNT + index % LANE_COUNT
+        factor = memory.load_scalar(get_address(calibration, INPUT_FACTORS_ROW, index))
+        relative_spacing = memory.load_scalar(get_address(calibration, SPACINGS_ROW, index))
+        for column in range(0, PANEL_WIDTH, LANE_COUNT):
+            unit = _load_panel_vector(address, depth, SCALES_ROW, column) * factor
+            words = _load_panel_vector(address, depth, row, column)
+            weights = _decode_half(words, ~index & LANE_COUNT) * unit
+            spacings = _clear_fraction(weights) * relative_spacing
+            offsets = select_less(unit * _MIN_EXACT_SPACING, spacings, spacings * ROUNDING_OFFSET, 0.0)
+            memory.store_full_vector(
+                target + index * PANEL_STRIDE + column * FLOAT32_BYTES, (weights + offsets) - offsets
+            )

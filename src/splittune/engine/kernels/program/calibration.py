@@ -8,6 +8,7 @@ would take most of the codes' range. Both come from the base model and random to
 import contextlib
 import itertools
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 
 import numpy as np
 import numpy.typing as npt
@@ -19,6 +20,7 @@ from splittune.engine.kernels.products.weight_panels import (
     CALIBRATION_ROW_COUNT,
     CENTERS_ROW,
     INPUT_FACTORS_ROW,
+    SPACINGS_ROW,
     WEIGHT_FACTORS_ROW,
 )
 from splittune.engine.kernels.program.instructions import ABSENT, Operand
@@ -27,6 +29,7 @@ from splittune.engine.kernels.program.interpreter import Region
 Array = npt.NDArray[np.float32]
 
 _MIN_RELATIVE_SIZE = 0.5  # An input that the sample leaves constant can vary on other tokens.
+_FRACTION_BIT_COUNT = 23  # Of a float32.
 _MAX_FACTOR = 32  # Training can enlarge weights that the base model hardly uses.
 
 
@@ -38,7 +41,7 @@ class Calibration:
             zip(input_widths, itertools.starmap(slice, itertools.pairwise(stops)), strict=True)
         )
         self._constants = np.ones((CALIBRATION_ROW_COUNT, stops[-1]), np.float32)
-        self._constants[CENTERS_ROW] = 0
+        self._constants[[CENTERS_ROW, SPACINGS_ROW]] = 0
         self.samples_address = np.zeros(1, np.int64)  # See `Code.samples_address`.
 
     @contextlib.contextmanager
@@ -59,6 +62,12 @@ class Calibration:
             constants[INPUT_FACTORS_ROW] = _compute_factors(inputs - constants[CENTERS_ROW], weights[name])
             constants[WEIGHT_FACTORS_ROW] = 1 / constants[INPUT_FACTORS_ROW]
 
+    def record_spacings(self, name: str, matrix: Array) -> None:
+        """Record the distance from 1 to the next value of the narrowest type that holds each column."""
+        if name in self._columns:
+            bits = np.bitwise_or.reduce(matrix.view(np.int32), axis=0) | 1 << _FRACTION_BIT_COUNT
+            self._constants[SPACINGS_ROW, self._columns[name]] = (bits & -bits) / 2**_FRACTION_BIT_COUNT
+
     def view_constants(self, name: str, columns: slice) -> Matrix:
         """Return the rows of `weight_panels` for some of a matrix's inputs."""
         if name not in self._columns:
@@ -71,6 +80,11 @@ class Calibration:
             return ABSENT
         values = self._constants[row, self._columns[name]]
         return Operand(len(values), region=Region.ABSOLUTE, offset=values.ctypes.data)
+
+    def get_rows(self, name: str) -> Operand:
+        """Like `view_constants`, for all of a matrix's inputs."""
+        first_row = self.get_row(name, 0)
+        return ABSENT if first_row is ABSENT else replace(first_row, row_stride=self._constants.strides[0])
 
     def get_samples(self, name: str) -> Operand:
         """Return the operand to which the calibration copies a matrix's inputs."""

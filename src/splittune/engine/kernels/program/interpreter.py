@@ -9,7 +9,6 @@ import numpy.typing as npt
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import cast_element_type
 from splittune.engine.kernels.codegen.matrices import (
-    ABSENT_MATRIX,
     Matrix,
     add_rows,
     clear_matrix,
@@ -23,7 +22,7 @@ from splittune.engine.kernels.products.layouts import PassOperands, get_row_capa
 from splittune.engine.kernels.program import shared_products, unrounded_products
 
 _STRIP_HEIGHT = 16
-MAX_OPERAND_COUNT = 9
+MAX_OPERAND_COUNT = 10
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
@@ -42,7 +41,7 @@ class Opcode(IntEnum):
     ROUND = auto()  # source, [subtrahend], [factors], the result in the type of a product
     SAVE = auto()  # source, its copy in Region.DEFERRED
     SAMPLE = auto()  # source, its copy in Region.SAMPLES
-    GATHER = auto()  # source, its float16 rows in Region.UNROUNDED
+    GATHER = auto()  # source, centers, the float16 rows of their difference in Region.UNROUNDED
     ROW_NORMS = auto()  # source, the norm of each row
     SCALE_ROWS = auto()  # values, [a multiplier for each row], [a divisor for each row]
     NORM = auto()  # inputs, weight, [bias], outputs
@@ -60,7 +59,7 @@ class Opcode(IntEnum):
     CLIP = auto()  # gradients, [row weights]
     # These work on the whole microbatch.
     # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
-    # [a target of GATHER]
+    # [a target of GATHER], [the calibration of a frozen matrix]
     MULTIPLY = auto()
     PACK_INPUTS = auto()  # source, packed, [bias gradient]
     PACK_GRADIENTS = auto()  # source, packed, [bias gradient]
@@ -142,25 +141,25 @@ def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
 def _multiply_passes(
     code: Code,
     microbatch: Microbatch,
-    addresses: tuple[int, int],
-    passes: tuple[PassOperands, PassOperands],
-    gathered: Matrix,
+    product: unrounded_products.Product,
+    plus: PassOperands,
+    difference: PassOperands,
     workspace: int,
 ) -> None:
-    """addresses has those of the packed weights and of the bias."""
-    (weights, bias), (plus, difference), token_uploads = addresses, passes, microbatch.upload_addresses
-    offers, events, part_weight_count = microbatch.offers, microbatch.events, code.part_weight_count
-    float16_count = unrounded_products.count_rows(token_uploads) if gathered.address else 0
-    if float16_count:
-        if float16_count < len(token_uploads):
-            absent = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
-            shared_products.multiply_passes(weights, bias, plus, absent, offers, events, part_weight_count)
-        unrounded_products.multiply_rows(
-            microbatch.weights, weights, bias, token_uploads, gathered, plus, workspace
-        )
+    token_uploads = microbatch.upload_addresses
+    if product.inputs.address and unrounded_products.count_rows(token_uploads):
+        unrounded_products.multiply_rows(microbatch.weights, product, token_uploads, plus, workspace)
         _, row_stride, row_count, depth, element_type = plus.inputs
         plus = PassOperands(Matrix(0, row_stride, row_count, depth, element_type), plus.addend, plus.outputs)
-    shared_products.multiply_passes(weights, bias, plus, difference, offers, events, part_weight_count)
+    shared_products.multiply_passes(
+        product.weights,
+        product.bias,
+        plus,
+        difference,
+        microbatch.offers,
+        microbatch.events,
+        code.part_weight_count,
+    )
 
 
 @compile_inline
@@ -189,7 +188,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         if code.samples_address[0]:
             copy_matrix(first, second)
     elif opcode == Opcode.GATHER:
-        unrounded_products.gather_rows(microbatch.upload_addresses, rows.start, first, second)
+        unrounded_products.gather_rows(microbatch.upload_addresses, rows.start, first, second, third)
     elif opcode == Opcode.ROW_NORMS:
         clipping.compute_row_norms(first, second)
     elif opcode == Opcode.SCALE_ROWS:
@@ -228,9 +227,13 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
             _resolve_operand(code.operands[index, 6], rows),
             _resolve_operand(code.operands[index, 7], rows),
         )
-        passes, gathered = (PassOperands(third, fourth, fifth), difference), code.operands[index, 8]
-        addresses = first.address, second.address
-        _multiply_passes(code, microbatch, addresses, passes, _resolve_operand(gathered, rows), workspace)
+        product = unrounded_products.Product(
+            first.address,
+            second.address,
+            _resolve_operand(code.operands[index, 8], rows),
+            _resolve_operand(code.operands[index, 9], rows),
+        )
+        _multiply_passes(code, microbatch, product, PassOperands(third, fourth, fifth), difference, workspace)
     else:
         dispatch.pack_gradient_operand(first, second, opcode == Opcode.PACK_GRADIENTS, third)
 

@@ -136,7 +136,8 @@ class Trace:
             weights.forward_matrices[weight_name],
         )
         plus, difference = self._emit_forward_rounding(weight_name, inputs)
-        gathered, input_norms = self._emit_gathering(inputs.plus), self._emit_input_norms(name, inputs.plus)
+        gathered = self._emit_gathering(weight_name, inputs.plus)
+        input_norms = self._emit_input_norms(name, inputs.plus)
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
         outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
         operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
@@ -276,14 +277,15 @@ class Trace:
             self._emit_instruction(Opcode.MULTIPLY, matrix, ABSENT, factor, ABSENT, input_gradients)
         return packed
 
-    def _emit_gathering(self, inputs: Operand) -> Operand:
-        """Return the inputs of the next product for `unrounded_products`."""
+    def _emit_gathering(self, weight_name: str, inputs: Operand) -> Operand:
+        """Return the inputs for `unrounded_products`, which stay valid until the next gathering."""
         if not has_short_codes(self._weights.types.forward):
             return ABSENT
         row_stride = get_row_stride(inputs.width, ElementType.FLOAT32)
         self._unrounded_bytes_per_row = max(self._unrounded_bytes_per_row, row_stride)
         gathered = Operand(inputs.width, region=Region.UNROUNDED, row_stride=row_stride)
-        return self._emit_instruction(Opcode.GATHER, inputs, gathered)
+        centers = self._weights.calibration.get_row(weight_name, CENTERS_ROW)
+        return self._emit_instruction(Opcode.GATHER, inputs, centers, gathered)
 
     def _emit_input_norms(self, name: str, inputs: Operand) -> Operand:
         """Return the row weights for `_emit_weight_clipping`."""

@@ -134,12 +134,12 @@ def _apply_update(weights: Matrix, base_weights: Matrix, update: Matrix, decay_f
 
 
 @compile_kernel
-def find_tile(tiles: WeightTiles, packed_address: int) -> int:
-    """Return the index of the first tile of the matrix whose transposed copy is at packed_address."""
-    index = 0
-    while tiles.locations[index, _TRANSPOSED_COPY] != packed_address:
+def find_tile(tiles: WeightTiles, packed_address: int) -> tuple[int, bool]:
+    """Return the index of the tile that has a copy at packed_address, and whether that copy is transposed."""
+    index, locations = 0, tiles.locations
+    while packed_address not in (locations[index, _TRANSPOSED_COPY], locations[index, _PLAIN_COPY]):
         index += 1
-    return index
+    return index, locations[index, _TRANSPOSED_COPY] == packed_address
 
 
 @compile_kernel
