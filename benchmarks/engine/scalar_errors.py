@@ -26,7 +26,6 @@ from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.tiles import TiledTensors
 from splittune.inference.definition import run_back
 from splittune.inference.numpy_operations import NumpyOperations, compute_softmax
-from splittune.job.adapters import get_factor_names
 from splittune.job.settings import JobDirectory
 from splittune.model.job_weights import convert_to_tensors
 from splittune.model.transformer import Weights
@@ -57,10 +56,6 @@ def compute_exact_steps(
     with mock.patch("splittune.device.runtime.encode_passes", record_passes):
         sample = StepSample(job, texts, step_count, settings.thread_count)
     exact_weights, scalars = {name: weight.double().numpy() for name, weight in weights.items()}, []
-    for name in weights:
-        down_name, up_name = get_factor_names(name)
-        if down_name in weights:
-            exact_weights[name] += exact_weights[up_name].T @ exact_weights[down_name]
     for start in range(0, step_count, _EXACT_BATCH_STEP_COUNT):
         batch = slice(start, start + _EXACT_BATCH_STEP_COUNT)
         note_lengths = [length for step in sample.steps[batch] for length in step.note_lengths.tolist()]

@@ -3,7 +3,7 @@
     taskset -c 0-3 python -m experiments.precision.engine_ratio --job-directory job old/src src
 
 A round packs a new version, computes the steps, reduces a member's share of the tiles, and commits. Each tree
-runs in its own process, and may be as old as release 0.3.1. Ratios are the first tree's time over the others'.
+runs in its own process, and may be as old as release 0.3.1. A ratio is the first tree's time over another's.
 """
 
 import argparse

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from llvmlite import ir
+from numba.core.types import int64
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import (
@@ -49,9 +50,10 @@ from splittune.engine.kernels.codegen.vectors import (
     select_maximum,
 )
 from splittune.engine.kernels.products.integer_microkernel import (
-    INT16_PAIR_STARTS,
     MAX_INT16_CODE,
     add_short_products,
+    emit_first_words,
+    emit_second_word_mask,
 )
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
@@ -81,11 +83,11 @@ def _encode_words(builder: Any, low: Vector, high: Vector, factor: Vector) -> Ve
     return builder.bitcast(words, FLOATS)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _add_pair_products(builder: Any, words: Vector, totals: Vector) -> Vector:
-    """Add the product of each pair's two words to the int32 total in the lane of the first."""
-    lanes = (lane + 1 if lane in INT16_PAIR_STARTS else LANE_COUNT for lane in range(LANE_COUNT))
-    return add_short_products(builder, words, emit_shuffle(builder, words, FLOATS(0.0), lanes), totals)
+@define_intrinsic(VECTOR(VECTOR, VECTOR, int64, VECTOR))
+def _add_pair_products(builder: Any, previous: Vector, words: Vector, index: Any, totals: Vector) -> Vector:
+    """Add the product of each pair that ends in words to its int32 total. index is that of the first word."""
+    first_words = emit_first_words(builder, previous, words, emit_second_word_mask(builder, index))
+    return add_short_products(builder, words, first_words, totals)
 
 
 def _define_reductions(lane_type: Any, combine: Intrinsic) -> tuple[Intrinsic, Intrinsic]:
@@ -178,32 +180,37 @@ def _stage_block(block: _Operands, is_left: bool, row: int, staging: int) -> Non
 
 
 @compile_inline
-def _encode_span(staging: int, span: int, value_count: int, address: int) -> Vector:
+def _encode_span(staging: int, span: int, value_count: int, address: int, is_one_sum: bool) -> Vector:
     """Store a span's codes in the depth block at address, and return partial sums of its pairs' products."""
     factor = broadcast_scalar(
         np.float32(1) / memory.load_scalar(staging + span * _SPAN_LANE_COUNT * FLOAT32_BYTES)
     )
-    totals = broadcast_scalar(0.0)
+    totals = previous = broadcast_scalar(0.0)
+    if HAS_SEPARATE_ADDERS and 0 < span * SPAN_DEPTH < value_count:
+        previous = memory.load_full_vector(address + 2 * span * SPAN_DEPTH - VECTOR_BYTES)
     for column in range(span * SPAN_DEPTH, min((span + 1) * SPAN_DEPTH, value_count), GROUP_SIZE):
         group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
         low, high = _encode_words(group[0], group[1], factor), _encode_words(group[2], group[3], factor)
         memory.store_full_vector(address + 2 * column, low)
         memory.store_full_vector(address + 2 * column + VECTOR_BYTES, high)
         if HAS_SEPARATE_ADDERS:
-            totals = _add_pair_products(high, _add_pair_products(low, totals))
+            index = (column if is_one_sum else column % SPAN_DEPTH) // 2
+            totals = _add_pair_products(previous, low, index, totals)
+            totals, previous = _add_pair_products(low, high, index + LANE_COUNT, totals), high
     return totals
 
 
 @compile_inline
 def _encode_block(staging: int, target: Matrix, row: int, headers_address: int) -> None:
     count, address = target.column_count, get_address(target, row, 0)
+    is_one_sum = target.element_type == ElementType.INT15
     totals = _total_each_span(
-        _encode_span(staging, 0, count, address),
-        _encode_span(staging, 1, count, address),
-        _encode_span(staging, 2, count, address),
-        _encode_span(staging, 3, count, address),
+        _encode_span(staging, 0, count, address, is_one_sum),
+        _encode_span(staging, 1, count, address, is_one_sum),
+        _encode_span(staging, 2, count, address, is_one_sum),
+        _encode_span(staging, 3, count, address, is_one_sum),
     )
-    if target.element_type == ElementType.INT15:
+    if is_one_sum:
         totals = _total_spans(totals)
     headers = _build_headers(memory.load_full_vector(staging), totals)
     memory.store_float32(headers_address, 2 * SPAN_COUNT, headers)

@@ -2,7 +2,7 @@
 """Rounds the operands of int8 products (journal/0130).
 
 A word holds four codes within +-MAX_CODE. Those of INT7 are within +-MAX_INT7_CODE. See `integer_microkernel`
-for the left operand's offsets and the initial totals. With HAS_INT16_SUMS, a scale also keeps the norm of the
+for the offsets and the initial totals. With HAS_INT16_SUMS, a scale also keeps the norm of the
 codes that share a sum within MAX_SPAN_NORM, so by the Cauchy-Schwarz inequality no such sum overflows.
 
 In a row, each group of 64 values is rotated by a Hadamard matrix, which spreads an outlier over the group.
@@ -13,7 +13,7 @@ from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils
-from numba.core.types import UniTuple, boolean
+from numba.core.types import UniTuple, boolean, int64
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import (
@@ -65,9 +65,12 @@ from splittune.engine.kernels.products.integer_microkernel import (
     MAX_INT7_CODE,
     MAX_RIGHT_CODE,
     MAX_SPAN_NORM,
-    RUN_LENGTH,
+    PAIR_PERIOD,
     add_byte_products,
     compute_initial_total,
+    emit_first_words,
+    emit_second_word_mask,
+    negate_totals,
 )
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
@@ -153,11 +156,13 @@ def _encode_words(builder: Any, group: Any, factor: Vector, offsets: Vector) -> 
     return builder.bitcast(words, FLOATS)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR))
-def _replace_second_words(builder: Any, value: Vector, replacement: Vector) -> Vector:
-    """Return value, with replacement in the lane of each run's second word."""
-    lanes = (lane + LANE_COUNT * (lane % RUN_LENGTH == 1) for lane in range(LANE_COUNT))
-    return emit_shuffle(builder, value, replacement, lanes)
+@define_intrinsic(VECTOR(int64))
+def _get_row_offsets(builder: Any, index: Any) -> Vector:
+    """Return the offsets of `_encode_words` for the 16 words from index on, in the operand that has any."""
+    offsets = FLOATS(ROUNDING_OFFSET + MAX_CODE)
+    if not HAS_SEPARATE_ADDERS:
+        return offsets
+    return builder.select(emit_second_word_mask(builder, index), FLOATS(ROUNDING_OFFSET), offsets)
 
 
 _add_products = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))(add_byte_products)
@@ -172,25 +177,27 @@ def _add_offset(builder: Any, words: Vector) -> Vector:
     return _add_bytes(builder, words, _BYTES(MAX_CODE))
 
 
-@define_intrinsic(VECTOR(VECTOR))
-def _negate_totals(builder: Any, totals: Vector) -> Vector:
-    return builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
+@define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR, int64, boolean))
+def _extend_row_totals(
+    builder: Any, totals: Vector, previous: Vector, words: Vector, index: Any, has_offsets: Any
+) -> Vector:
+    """Like `_extend_totals`, for the 16 words of a row from index on. The sum of all lanes is the result."""
+    offsets = builder.bitcast(_BYTES(MAX_CODE), INTEGERS)
+    if not HAS_SEPARATE_ADDERS:
+        return add_byte_products(builder, offsets, words, totals)
+    is_second = emit_second_word_mask(builder, index)
+    factors = emit_first_words(builder, previous, words, is_second)
+    factors = _add_bytes(builder, factors, builder.select(has_offsets, INTEGERS(0), offsets))
+    # Only the first word of a pair meets an offset, so this removes the one that made its factor unsigned.
+    excess_factors = builder.select(is_second, builder.select(has_offsets, INTEGERS(0), offsets), INTEGERS(0))
+    excess = add_byte_products(builder, excess_factors, words, FLOATS(0.0))
+    totals = builder.sub(builder.bitcast(totals, INTEGERS), builder.bitcast(excess, INTEGERS))
+    return add_byte_products(builder, factors, words, totals)
 
 
-@define_intrinsic(VECTOR(VECTOR, VECTOR, boolean, boolean))
-def _extend_row_totals(builder: Any, totals: Vector, words: Vector, is_left: Any, has_pairs: Any) -> Vector:
-    """Like `_extend_totals`, for 16 words of a row. The sum over all lanes is the result."""
-    words, lanes = builder.bitcast(words, INTEGERS), range(LANE_COUNT)
-    zeros, offsets = INTEGERS(0), builder.bitcast(_BYTES(MAX_CODE), INTEGERS)
-    # Each pair's second word in the lane of its first, and 0 elsewhere.
-    seconds = emit_shuffle(
-        builder, words, zeros, (LANE_COUNT if lane % RUN_LENGTH else lane + 1 for lane in lanes)
-    )
-    seconds = builder.select(has_pairs, seconds, zeros)
-    offsets = builder.select(has_pairs, _replace_second_words(builder, offsets, zeros), offsets)
-    right_factors = builder.bitcast(_add_bytes(builder, seconds, offsets), INTEGERS)
-    factors = builder.select(is_left, words, right_factors), builder.select(is_left, seconds, words)
-    return add_byte_products(builder, *factors, totals)
+@compile_inline
+def _has_offsets(is_left: bool) -> bool:
+    return is_left != HAS_SEPARATE_ADDERS
 
 
 @compile_inline
@@ -225,21 +232,19 @@ def _extend_totals(
     if run_position == 1:
         return (
             _add_products(previous, words, totals)
-            if is_left
+            if _has_offsets(is_left)
             else _add_products(_add_offset(words), previous, totals)
         )
-    if run_position == 0 or is_left or HAS_INT16_SUMS:
+    if run_position == 0 or _has_offsets(is_left) or HAS_INT16_SUMS:
         return totals
     return _add_products(_add_offset(broadcast_scalar(0.0)), words, totals)
 
 
 @compile_inline
-def _get_run_position(word_index: int, word_count: int, element_type: ElementType) -> int:
-    """Return 0 or 1 for the words of a pair, and a larger value for any other word."""
-    is_in_run = (
-        HAS_SEPARATE_ADDERS and element_type == ElementType.INT7 and word_index < word_count & -RUN_LENGTH
-    )
-    return word_index & RUN_LENGTH - 1 if is_in_run else RUN_LENGTH
+def _get_run_position(word_index: int, word_count: int) -> int:
+    """Return 0 or 1 for the words of a pair, and -1 for any other word."""
+    is_in_run = HAS_SEPARATE_ADDERS and word_index < word_count - word_count % PAIR_PERIOD
+    return word_index % PAIR_PERIOD - 1 if is_in_run else -1
 
 
 @compile_inline
@@ -287,11 +292,8 @@ def _rotate_rows(source: Matrix, target: Matrix, is_left: bool, row: int, start:
 @compile_kernel
 def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int) -> None:
     """Set the int8 rows of target to source, using ROW_WORKSPACE_BYTES."""
-    offsets = broadcast_scalar(ROUNDING_OFFSET + (MAX_CODE if is_left else 0))
-    is_int7 = HAS_SEPARATE_ADDERS and target.element_type == ElementType.INT7
-    has_totals = is_int7 or not (is_left or HAS_INT16_SUMS)
-    if is_int7 and is_left:
-        offsets = _replace_second_words(offsets, ROUNDING_OFFSET)
+    has_offsets = _has_offsets(is_left)
+    has_totals = HAS_SEPARATE_ADDERS or not (has_offsets or HAS_INT16_SUMS)
     # All rows of a strip are rotated before any is rounded, which hides the latency of computing the scales.
     for first_row in range(0, source.row_count, _STRIP_HEIGHT):
         stop_row = min(first_row + _STRIP_HEIGHT, source.row_count)
@@ -302,14 +304,16 @@ def quantize_rows(source: Matrix, target: Matrix, is_left: bool, workspace: int)
             for row in range(first_row, stop_row):
                 staging = workspace + (row - first_row) * _STAGING_STRIDE
                 factor = memory.load_full_vector(staging)
-                totals = broadcast_scalar(0.0)
+                totals = words = broadcast_scalar(0.0)
                 address = target.address + row * target.row_stride + start
                 for column in range(0, min(DEPTH_BLOCK_SIZE, source.column_count - start), GROUP_SIZE):
                     group = load_strided(staging + VECTOR_BYTES + column * FLOAT32_BYTES, VECTOR_BYTES)
+                    previous, index = words, column // WORD_BYTES
+                    offsets = _get_row_offsets(index) if has_offsets else broadcast_scalar(ROUNDING_OFFSET)
                     words = _encode_words(group, factor, offsets)
                     memory.store_full_vector(address + column, words)
                     if has_totals:
-                        totals = _extend_row_totals(totals, words, is_left, is_int7)
+                        totals = _extend_row_totals(totals, previous, words, index, has_offsets)
                 if has_totals:
                     total_address = get_scale_address(target, row, start) + FLOAT32_BYTES
                     memory.store_float32(total_address, 1, compute_initial_total(totals))
@@ -356,7 +360,9 @@ def _pack_words(
     group: Group, factor: Vector, position: int, is_left: bool, address: int, state: tuple[Vector, Vector]
 ) -> tuple[Vector, Vector]:
     """Store four centered rows as words. Returns them and the extended totals, which are the next state."""
-    offsets = broadcast_scalar(ROUNDING_OFFSET + MAX_CODE if is_left and position != 1 else ROUNDING_OFFSET)
+    offsets = broadcast_scalar(
+        ROUNDING_OFFSET + MAX_CODE if _has_offsets(is_left) and position != 1 else ROUNDING_OFFSET
+    )
     words = _encode_words(group, factor, offsets)
     memory.store_nontemporal(address, words)
     return words, _extend_totals(state[1], state[0], words, position, is_left)
@@ -380,23 +386,19 @@ def _pack_vector_column(
     word_count = count_words(row_count, ElementType.INT8)
     factor, means, state = max_code / magnitude, (mean, mean, mean, mean), (mean, broadcast_scalar(0.0))
     address, target = source.address, panel + WORDS_OFFSET
-    run_count = (
-        row_count // (RUN_LENGTH * WORD_BYTES)
-        if HAS_SEPARATE_ADDERS and element_type == ElementType.INT7
-        else 0
-    )
+    run_count = row_count // (PAIR_PERIOD * WORD_BYTES) if HAS_SEPARATE_ADDERS else 0
     for _ in range(run_count):  # Whole runs need none of the later loop's branches.
-        for position in range(RUN_LENGTH):
+        for position in range(-1, PAIR_PERIOD - 1):
             group = subtract_groups(_load_and_prefetch(address, stride), means)
             state = _pack_words(group, factor, position, is_left, target, state)
             address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
-    for index in range(run_count * RUN_LENGTH, word_count):
+    for index in range(run_count * PAIR_PERIOD, word_count):
         group = _center_rows(_load_and_prefetch(address, stride), mean, row_count - WORD_BYTES * index)
-        position = _get_run_position(index, word_count, element_type)
+        position = _get_run_position(index, word_count)
         state = _pack_words(group, factor, position, is_left, target, state)
         address, target = address + WORD_BYTES * stride, target + PANEL_STRIDE
     memory.store_nontemporal(panel, magnitude / max_code)
-    memory.store_nontemporal(panel + TOTALS_OFFSET, _negate_totals(state[1]))
+    memory.store_nontemporal(panel + TOTALS_OFFSET, negate_totals(state[1]))
     memory.store_nontemporal(panel + TERMS_OFFSET, total if is_left else mean)
 
 

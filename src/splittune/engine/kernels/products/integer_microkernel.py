@@ -1,8 +1,9 @@
 # mypy: disable-error-code="import-untyped, no-untyped-call"
 """The innermost loop of integer products. A word holds four bytes or two shorts along the depth.
 
-The instructions for bytes multiply unsigned by signed ones, so a left word adds an offset to each code. Both
-operands carry initial totals, which cancel every term that depends on only one of them. All sums wrap.
+The instructions for bytes multiply unsigned by signed ones, so one operand adds an offset to each code: the
+right one with INT7, and otherwise the left. Both operands carry initial totals, which cancel every term that
+depends on only one of them. All sums wrap.
 
 On a CPU with separate adders, some words of INT7 and INT16 form pairs. A pair takes one multiplication
 instead of two, by Winograd's identity (journal/0280, 1431):
@@ -10,7 +11,8 @@ instead of two, by Winograd's identity (journal/0280, 1431):
     (left[0] + right[1]) * (left[1] + right[0])
         = left[0] * right[0] + left[1] * right[1] + left[0] * left[1] + right[1] * right[0].
 
-With INT7, a pair is the first two words of each whole run of four, and its sums fit a byte because left[1]
+A pair is the last two words of each whole run of PAIR_PERIOD words, counted from the start of a sum. That
+keeps the adders as busy as the multipliers (journal/2001). With INT7, its sums fit a byte because right[1]
 has no offset.
 
 A shorter sum allows larger codes, so some totals restart after each span of words, from that span's initial
@@ -20,7 +22,7 @@ products in an int16, and the spans are added in int32 (journal/1620).
 
 import contextlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -79,10 +81,8 @@ MAX_RIGHT_CODE = 64 if HAS_INT16_SUMS else MAX_CODE
 BYTE_SPAN_LENGTH = SPAN_DEPTH // WORD_BYTES
 # The largest L2 norm of the 64 values that share an int16 sum. Rounding adds at most 4, and 181**2 < 2**15.
 MAX_SPAN_NORM = 176
-RUN_LENGTH = 4  # In words.
-# The sizes of the runs in one iteration of INT16. Each but the last starts with a pair (journal/1881).
-INT16_RUN_LENGTHS = (3, 1) if HAS_WIDE_MULTIPLIERS else (3, 3, 3, 3, 3, 1)
-INT16_PAIR_STARTS = tuple(range(0, LANE_COUNT - 1, RUN_LENGTH if HAS_WIDE_MULTIPLIERS else 3))  # Of 16 words.
+PAIR_PERIOD = 3
+PREFETCH_PERIOD = 4  # The most words for each prefetched line of later operands.
 _SHORTS = ir.VectorType(ir.IntType(16), 2 * LANE_COUNT)
 _ROWS_PER_BASE = 6  # x86 addresses as many rows from one base register, and the stride times 1, 3 and 5.
 
@@ -140,6 +140,27 @@ def add_short_products(builder: Any, left: Vector, right: Vector, total: Vector)
     return _emit_products(builder, True, left, right, total)
 
 
+def emit_second_word_mask(builder: Any, first_index: Any) -> Any:
+    """Emit a mask of the pairs' second words, among the 16 words from first_index on."""
+    bits = sum(1 << index for index in range(PAIR_PERIOD - 1, 2 * LANE_COUNT, PAIR_PERIOD))
+    bits = builder.lshr(first_index.type(bits), builder.urem(first_index, first_index.type(PAIR_PERIOD)))
+    return builder.bitcast(
+        builder.trunc(bits, ir.IntType(LANE_COUNT)), ir.VectorType(ir.IntType(1), LANE_COUNT)
+    )
+
+
+def emit_first_words(builder: Any, previous: Vector, words: Vector, is_second: Any) -> Vector:
+    """Emit each pair's first word in the lane of its second, and 0 elsewhere. previous precedes words."""
+    previous, words = builder.bitcast(previous, INTEGERS), builder.bitcast(words, INTEGERS)
+    shifted = emit_shuffle(builder, previous, words, range(LANE_COUNT - 1, 2 * LANE_COUNT - 1))
+    return builder.select(is_second, shifted, INTEGERS(0))
+
+
+@define_intrinsic(VECTOR(VECTOR))
+def negate_totals(builder: Any, totals: Vector) -> Vector:
+    return builder.bitcast(builder.neg(builder.bitcast(totals, INTEGERS)), FLOATS)
+
+
 @define_intrinsic(VECTOR(VECTOR))
 def compute_initial_total(builder: Any, totals: Vector) -> Vector:
     """Return the negated sum of the int32 lanes."""
@@ -184,30 +205,63 @@ def _load_word(builder: Any, address: Any, offset: int) -> Vector:
     return emit_broadcast(builder, load_scalar(builder, builder.add(address, address.type(offset))))
 
 
+def _emit_pointer(builder: Any, address: Any, offset: int) -> Any:
+    return builder.inttoptr(builder.add(address, address.type(offset)), cgutils.voidptr_t)
+
+
 def _load_codes(builder: Any, address: Any, offset: int) -> Vector:
     """Like `_load_word`, whose vbroadcastss slows integer additions on Zen 4 (journal/1431)."""
     if not HAS_SEPARATE_ADDERS:
         return _load_word(builder, address, offset)
-    pointer = builder.inttoptr(builder.add(address, address.type(offset)), cgutils.voidptr_t)
-    return emit_assembly(builder, "vpbroadcastd $1, $0", "=v,p", FLOATS, pointer)
+    return emit_assembly(
+        builder, "vpbroadcastd $1, $0", "=v,p", FLOATS, _emit_pointer(builder, address, offset)
+    )
 
 
 class BlockShape(NamedTuple):
     is_int16: bool
     row_count: int
     column_count: int  # Also the width of the right panel, unless is_left_panel.
-    # The words of one iteration. A run of several starts with a pair, and holds its columns in registers.
+    # The words of one iteration. A run holds its columns in registers, and one of several ends with a pair.
     run_lengths: tuple[int, ...]
     is_left_panel: bool = False  # Otherwise the left operand is rows, of whole groups of 64 values.
+
+
+@contextlib.contextmanager
+def _emit_loop(builder: Any, emit_condition: Callable[[], Any]) -> Iterator[None]:
+    """Repeat the body while its condition holds."""
+    body, end = builder.append_basic_block(), builder.append_basic_block()
+    builder.cbranch(emit_condition(), body, end)
+    builder.position_at_end(body)
+    yield
+    builder.cbranch(emit_condition(), body, end)
+    builder.position_at_end(end)
+
+
+class _Cursor:
+    """An address that advances. It stays one register, from which LLVM derives no other."""
+
+    def __init__(self, builder: Any, address: Any, stride: Any) -> None:
+        self._builder, self._stride = builder, stride
+        self._variable = cgutils.alloca_once_value(builder, address)
+
+    def load_address(self) -> Any:
+        return self._builder.load(self._variable)
+
+    def advance_address(self, count: int = 1) -> None:
+        address = emit_address(self._builder, self.load_address(), count, self._stride)
+        self._builder.store(_emit_opaque_copy(self._builder, address), self._variable)
 
 
 class _Block:
     """Emits the code of one block of the output, whose int32 totals stay in registers."""
 
-    def __init__(self, builder: Any, shape: BlockShape, left: Any, right: Any, results: list[Any]) -> None:
+    def __init__(
+        self, builder: Any, shape: BlockShape, left: Any, right: Any, results: list[Any], prefetch: Any
+    ) -> None:
         """results has the operands that `emit_stores` will access."""
-        self._builder, self._shape, self._right, self._results = builder, shape, right, results
-        self._left_words, self._left_scales, self._left_stride = cgutils.unpack_tuple(builder, left)
+        self._builder, self._shape, self._right = builder, shape, right
+        left_words, self._left_scales, self._left_stride = cgutils.unpack_tuple(builder, left)
         self._right_stride = PANEL_STRIDE if shape.is_left_panel else shape.column_count * WORD_BYTES
         self._word_stride = PANEL_STRIDE if shape.is_left_panel else WORD_BYTES
         self._vector_indexes = range(shape.column_count // LANE_COUNT)
@@ -215,12 +269,25 @@ class _Block:
             cell: cgutils.alloca_once(builder, FLOATS)
             for cell in itertools.product(range(shape.row_count), self._vector_indexes)
         }
+        base_rows = range(0, shape.row_count, shape.row_count if shape.is_left_panel else _ROWS_PER_BASE)
+        self._row_offsets = [builder.mul(self._left_stride, right.type(row)) for row in range(base_rows.step)]
+        for row in () if shape.is_left_panel else (3, 5):
+            self._row_offsets[row] = _emit_opaque_copy(builder, self._row_offsets[row])
+        self._left_cursors = [
+            _Cursor(builder, emit_address(builder, left_words, row, self._left_stride), self._word_stride)
+            for row in base_rows
+        ]
+        self._right_cursor = _Cursor(builder, right, self._right_stride)
+        self._prefetch_cursor, *self._result_cursors = (
+            _Cursor(builder, *cgutils.unpack_tuple(builder, operand)) for operand in (prefetch, *results)
+        )
 
-    def emit_products(self, word_count: Any, span_length: Any, span_totals: Any, prefetch: Any) -> None:
+    def emit_products(self, word_count: Any, span_length: Any, span_totals: Any) -> None:
         builder, is_int16 = self._builder, self._shape.is_int16
+        end = emit_address(builder, self._right, word_count, self._right_stride)
         if not (is_int16 or HAS_INT16_SUMS):
             self._emit_initial_totals(span_totals, self._left_scales)
-            self._emit_words(word_count.type(0), word_count, prefetch)
+            self._emit_words(end)
             return
         # LLVM would spill the sums of the earlier spans to unaligned addresses.
         buffer = cgutils.alloca_once(builder, FLOATS, len(self._totals))
@@ -230,23 +297,35 @@ class _Block:
             cell: emit_address(builder, address, index, VECTOR_BYTES)
             for index, cell in enumerate(self._totals)
         }
-        with _emit_span_loop(builder, word_count, span_length) as (span, start, stop):
-            headers = emit_address(builder, self._left_scales, span, ROW_HEADER_BYTES)
-            self._emit_initial_totals(emit_address(builder, span_totals, span, self._right_stride), headers)
-            self._emit_words(start, stop, prefetch)
-            with builder.if_else(cgutils.is_null(builder, span)) as branches:
-                for branch, is_first in zip(branches, (True, False), strict=True):
-                    with branch:
-                        for cell, address in sums.items():
-                            earlier = (
-                                FLOATS(-0.0 if is_int16 else 0.0)
-                                if is_first
-                                else load_full_vector(builder, address)
-                            )
-                            builder.store(self._add_span(cell, headers, earlier), self._totals[cell])
-            with builder.if_then(builder.icmp_signed("<", stop, word_count)):
-                for cell, address in sums.items():
-                    store_full_vector(builder, address, builder.load(self._totals[cell]))
+        header_cursor = _Cursor(builder, self._left_scales, ROW_HEADER_BYTES)
+        totals_cursor = _Cursor(builder, span_totals, self._right_stride)
+        body, exit_block = builder.append_basic_block(), builder.append_basic_block()
+        builder.branch(body)
+        builder.position_at_end(body)
+        start, headers = self._right_cursor.load_address(), header_cursor.load_address()
+        stop = emit_address(builder, start, span_length, self._right_stride)
+        has_next = builder.icmp_signed("<", stop, end)
+        self._emit_initial_totals(totals_cursor.load_address(), headers)
+        self._emit_words(builder.select(has_next, stop, end))
+        headers = _emit_opaque_copy(builder, headers)
+        with builder.if_else(builder.icmp_signed("==", start, self._right)) as branches:
+            for branch, is_first in zip(branches, (True, False), strict=True):
+                with branch:
+                    for cell, address in sums.items():
+                        earlier = (
+                            FLOATS(-0.0 if is_int16 else 0.0)
+                            if is_first
+                            else load_full_vector(builder, address)
+                        )
+                        builder.store(self._add_span(cell, headers, earlier), self._totals[cell])
+        with builder.if_then(has_next):
+            for cell, address in sums.items():
+                store_full_vector(builder, address, builder.load(self._totals[cell]))
+            header_cursor.advance_address()
+            totals_cursor.advance_address()
+            builder.branch(body)
+        builder.branch(exit_block)
+        builder.position_at_end(exit_block)
 
     def _add_span(self, cell: tuple[int, int], headers: Any, earlier: Vector) -> Vector:
         builder, total = self._builder, self._builder.load(self._totals[cell])
@@ -259,17 +338,22 @@ class _Block:
     def _convert_total(self, total: Vector) -> Vector:
         return self._builder.sitofp(self._builder.bitcast(total, INTEGERS), FLOATS)
 
-    def _emit_words(self, start: Any, stop: Any, prefetch: Any) -> None:
-        run_stop = self._builder.and_(stop, stop.type(-sum(self._shape.run_lengths)))
-        self._emit_depth_loop(start, run_stop, self._shape.run_lengths, prefetch)
-        if self._shape.is_left_panel:
-            self._emit_depth_loop(run_stop, stop, (1,), prefetch)
+    def _emit_words(self, stop: Any) -> None:
+        """Emit the products up to the address stop of the right operand."""
+        builder, shape = self._builder, self._shape
+        has_remainder = shape.is_left_panel or LANE_COUNT % sum(shape.run_lengths)
+        for run_lengths in (shape.run_lengths, (1,)) if has_remainder else (shape.run_lengths,):
+            last = emit_address(builder, stop, -sum(run_lengths), self._right_stride)
+            with _emit_loop(
+                builder, lambda last=last: builder.icmp_signed("<=", self._right_cursor.load_address(), last)
+            ):
+                self._emit_iteration(run_lengths)
 
     def _emit_initial_totals(self, address: Any, headers: Any) -> None:
         builder, shape, column_totals = self._builder, self._shape, self._load_row(address, 0)
         for (row, index), total in self._totals.items():
             value = builder.bitcast(column_totals[index], INTEGERS)
-            if max(shape.run_lengths) > 1:
+            if HAS_SEPARATE_ADDERS:
                 row_total = self._load_header(
                     headers, row, TOTALS_OFFSET if shape.is_left_panel else FLOAT32_BYTES
                 )
@@ -284,55 +368,30 @@ class _Block:
         builder, shape = self._builder, self._shape
         step = sum(shape.run_lengths)
         count = 1 if shape.is_int16 or step < LANE_COUNT else 2  # For bytes, that loop has 8 iterations.
-        row_bytes = right.type(step * self._right_stride // count)
-        first_row = builder.udiv(builder.sub(right, self._right), row_bytes)
-        with builder.if_then(builder.icmp_unsigned("<", first_row, right.type(shape.row_count))):
-            for offset, operand, index in itertools.product(
-                range(count), self._results, self._vector_indexes
-            ):
-                row = builder.add(first_row, right.type(offset))
-                prefetch_line(builder, emit_cell_address(builder, operand, row, index))
+        stop = emit_address(builder, self._right, step * shape.row_count // count, self._right_stride)
+        with builder.if_then(builder.icmp_signed("<", right, stop)):
+            for _, cursor in itertools.product(range(count), self._result_cursors):
+                for index in self._vector_indexes:
+                    prefetch_line(builder, emit_address(builder, cursor.load_address(), index, VECTOR_BYTES))
+                cursor.advance_address()
 
-    def _emit_depth_loop(self, start: Any, stop: Any, run_lengths: tuple[int, ...], prefetch: Any) -> None:
-        """Emit the products of the words from start to stop."""
-        builder, shape, step = self._builder, self._shape, sum(run_lengths)
-        left = emit_address(builder, self._left_words, start, self._word_stride)
-        base_rows = range(0, shape.row_count, shape.row_count if shape.is_left_panel else _ROWS_PER_BASE)
-        bases = [
-            cgutils.alloca_once_value(builder, emit_address(builder, left, row, self._left_stride))
-            for row in base_rows
-        ]
-        row_offsets = [builder.mul(self._left_stride, start.type(row)) for row in range(base_rows.step)]
-        for row in () if shape.is_left_panel else (3, 5):
-            row_offsets[row] = _emit_opaque_copy(builder, row_offsets[row])
-        prefetch_address = cgutils.alloca_once_value(builder, emit_cell_address(builder, prefetch, start, 0))
-        first, last = (
-            emit_address(builder, self._right, index, self._right_stride) for index in (start, stop)
-        )
-        with cgutils.for_range_slice(builder, first, last, first.type(step * self._right_stride)) as (
-            right,
-            _,
-        ):
-            if run_lengths == shape.run_lengths:
-                self._emit_row_prefetches(right)
-            addresses = [builder.load(base) for base in bases]
-            if not shape.is_left_panel:
-                addresses = [_emit_opaque_copy(builder, address) for address in addresses]
-            rows = [builder.add(address, offset) for address in addresses for offset in row_offsets]
-            for run, length in enumerate(run_lengths):
-                word = sum(run_lengths[:run])
-                if -word % RUN_LENGTH < length:  # Once for every four words.
-                    prefetch_line(builder, line := builder.load(prefetch_address))
-                    stride = builder.extract_value(prefetch, 1)
-                    builder.store(
-                        emit_address(builder, line, min(step, RUN_LENGTH), stride), prefetch_address
-                    )
-                if step == LANE_COUNT:  # Each run prefetches the next line of some left rows.
-                    for address in rows[run : shape.row_count : len(run_lengths)]:
-                        prefetch_line(builder, emit_address(builder, address, 1, VECTOR_BYTES))
-                self._emit_run(rows[: shape.row_count], right, range(word, word + length))
-            for base, address in zip(bases, addresses, strict=True):
-                builder.store(emit_address(builder, address, step, self._word_stride), base)
+    def _emit_iteration(self, run_lengths: tuple[int, ...]) -> None:
+        builder, right, step = self._builder, self._right_cursor.load_address(), sum(run_lengths)
+        if run_lengths == self._shape.run_lengths:
+            self._emit_row_prefetches(right)
+        bases = [cursor.load_address() for cursor in self._left_cursors]
+        rows = [builder.add(base, offset) for base in bases for offset in self._row_offsets]
+        del rows[self._shape.row_count :]
+        for run, run_length in enumerate(run_lengths):
+            word = sum(run_lengths[:run])
+            if word % PREFETCH_PERIOD == 0:
+                prefetch_line(builder, self._prefetch_cursor.load_address())
+                self._prefetch_cursor.advance_address(min(step, PREFETCH_PERIOD))
+            if step == LANE_COUNT and word < len(rows):
+                prefetch_line(builder, emit_address(builder, rows[word], 1, VECTOR_BYTES))
+            self._emit_run(rows, right, range(word, word + run_length))
+        for cursor in (*self._left_cursors, self._right_cursor):
+            cursor.advance_address(step)
 
     def emit_constants(self, terms: Any, bias: Any) -> list[Vector]:
         """Emit the sum of two optional rows."""
@@ -374,23 +433,27 @@ class _Block:
                 builder, f"vpadd{'w' if is_int16 else 'b'} $2, $1, $0", "=v,v,v", left, right
             )
 
-        def add_products(row: int, index: int, left: Vector, right: Vector) -> None:
-            total = self._totals[row, index]
-            builder.store(_emit_products(builder, is_int16, left, right, builder.load(total)), total)
+        def add_products(total: Any, left: Vector, right: Vector) -> None:
+            factors = (right, left) if HAS_SEPARATE_ADDERS else (left, right)  # The first is unsigned.
+            builder.store(_emit_products(builder, is_int16, *factors, builder.load(total)), total)
 
         for row, address in enumerate(left_rows):
-            pair = [
-                _load_codes(builder, address, word * self._word_stride)
-                for word in words[:2]
-                if len(words) > 1
-            ]
-            for index in self._vector_indexes if pair else ():
-                sums = add_codes(pair[0], columns[1][index]), add_codes(pair[1], columns[0][index])
-                add_products(row, index, *sums)
-            for position in range(len(pair), len(words)):
-                left = _load_codes(builder, address, words[position] * self._word_stride)
-                for index in self._vector_indexes:
-                    add_products(row, index, left, columns[position][index])
+            totals = [self._totals[row, index] for index in self._vector_indexes]
+            offsets = [word * self._word_stride for word in words]
+            if HAS_WIDE_MULTIPLIERS and len(words) == PAIR_PERIOD and row % 2:
+                # A memory operand saves an instruction, but in every row its loads would be the limit.
+                text = f"{'vpdpwssd' if is_int16 else 'vpdpbusd'} ${{2}}{{1to16}}, $1, $0"
+                for total, column in zip(totals, columns[0], strict=True):
+                    operands = column, _emit_pointer(builder, address, offsets[0]), builder.load(total)
+                    builder.store(_emit_instruction(builder, text, "=v,v,p,0", *operands), total)
+            elif len(words) % 2:
+                left = _load_codes(builder, address, offsets[0])
+                for total, column in zip(totals, columns[0], strict=True):
+                    add_products(total, left, column)
+            if len(words) > 1:
+                first, second = (_load_codes(builder, address, offset) for offset in offsets[-2:])
+                for total, first_column, second_column in zip(totals, *columns[-2:], strict=True):
+                    add_products(total, add_codes(first, second_column), add_codes(second, first_column))
 
     def _load_row(self, address: Any, row: int) -> list[Vector]:
         offsets = (row * self._right_stride + index * VECTOR_BYTES for index in self._vector_indexes)
@@ -400,7 +463,9 @@ class _Block:
         ]
 
     def _load_header(self, headers: Any, row: int, offset: int) -> Vector:
-        return _load_word(self._builder, emit_address(self._builder, headers, row, self._left_stride), offset)
+        builder, (base_row, index) = self._builder, divmod(row, len(self._row_offsets))
+        base = emit_address(builder, headers, base_row * len(self._row_offsets), self._left_stride)
+        return _load_word(builder, builder.add(base, self._row_offsets[index]), offset)
 
 
 def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
@@ -412,7 +477,8 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
             totals, words in a span).
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
     """
-    assert HAS_SEPARATE_ADDERS or max(shape.run_lengths) == 1
+
+    assert sum(shape.run_lengths) == PAIR_PERIOD if HAS_SEPARATE_ADDERS else max(shape.run_lengths) == 1
 
     @define_intrinsic(
         void(int64, UniTuple(int64, 3), UniTuple(int64, 3), int64, int64, STRIDED, STRIDED, STRIDED)
@@ -422,8 +488,8 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
         panel, span_totals, span_length = cgutils.unpack_tuple(builder, right)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
         results = [output] if shape.is_left_panel else [output, builder.select(has_addend, addend, output)]
-        block = _Block(builder, shape, left, panel, results)
-        block.emit_products(word_count, span_length, span_totals, prefetch)
+        block = _Block(builder, shape, left, panel, results, prefetch)
+        block.emit_products(word_count, span_length, span_totals)
         constants = block.emit_constants(terms, bias)
         with builder.if_else(has_addend) as branches:
             for branch, operand in zip(branches, (addend, None), strict=True):

@@ -7,7 +7,6 @@ from splittune.engine.kernels.codegen.compilation import (
     HAS_AVX2,
     HAS_AVX512,
     HAS_SEPARATE_ADDERS,
-    HAS_WIDE_MULTIPLIERS,
     compile_inline,
     compile_kernel,
 )
@@ -29,8 +28,8 @@ from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
     BYTE_SPAN_LENGTH,
     HAS_INT16_SUMS,
-    INT16_RUN_LENGTHS,
-    RUN_LENGTH,
+    PAIR_PERIOD,
+    PREFETCH_PERIOD,
     BlockShape,
     build_integer_microkernel,
     write_span_totals,
@@ -57,20 +56,18 @@ from splittune.engine.kernels.products.layouts import (
 )
 from splittune.engine.kernels.products.microkernel import BLOCK_WIDTH
 
-# The blocks of products with weights. An iteration reads one cache line of each left row, or less on the CPUs
-# where a shorter loop is faster (journal/1881). A CPU with separate adders has INT7 operands instead of INT8.
+# The blocks of products with weights (journal/1881, 2001). A CPU with separate adders has INT7 operands
+# instead of INT8.
 if HAS_SEPARATE_ADDERS:
-    _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (3, 1) * (1 if HAS_WIDE_MULTIPLIERS else 4))
-    _INT16_SHAPE = BlockShape(True, 11, WEIGHT_PANEL_WIDTH, INT16_RUN_LENGTHS)
-    _GRADIENT_RUN_LENGTHS: tuple[int, ...] = (2, 1, 1)
+    _BYTE_SHAPE = BlockShape(False, 11, WEIGHT_PANEL_WIDTH, (PAIR_PERIOD,))
+    _GRADIENT_RUN_LENGTHS: tuple[int, ...] = (1, 2)
 elif HAS_AVX2:
     _BYTE_SHAPE = BlockShape(
         False, 12 if HAS_AVX512 else 6, WEIGHT_PANEL_WIDTH, (1,) * (16 if HAS_AVX512 else 8)
     )
-    _INT16_SHAPE, _GRADIENT_RUN_LENGTHS = _BYTE_SHAPE._replace(is_int16=True), (1,) * RUN_LENGTH
+    _GRADIENT_RUN_LENGTHS = (1,) * PREFETCH_PERIOD
 else:  # The engine then multiplies in float32, and unrolled loops would take minutes to compile.
-    _BYTE_SHAPE = BlockShape(False, 6, WEIGHT_PANEL_WIDTH, (1,))
-    _INT16_SHAPE, _GRADIENT_RUN_LENGTHS = _BYTE_SHAPE._replace(is_int16=True), (1,)
+    _BYTE_SHAPE, _GRADIENT_RUN_LENGTHS = BlockShape(False, 6, WEIGHT_PANEL_WIDTH, (1,)), (1,)
 _BLOCK_HEIGHT = _BYTE_SHAPE.row_count
 _TALL_GRADIENT_BLOCK_HEIGHT = 5 if HAS_SEPARATE_ADDERS else 6  # Divides PANEL_WIDTH - 4.
 _GRADIENT_BLOCK_HEIGHT = 4
@@ -81,7 +78,7 @@ _PREFETCH_STRIDE = PANEL_STRIDE * 2 * _TALL_GRADIENT_BLOCK_HEIGHT // _GRADIENT_S
 # Blocks with one row less fit any large number of rows.
 _multiply_byte_block, _multiply_short_byte_block, _multiply_int16_block, _multiply_short_int16_block = (
     build_integer_microkernel(shape._replace(row_count=shape.row_count - shortfall))
-    for shape in (_BYTE_SHAPE, _INT16_SHAPE)
+    for shape in (_BYTE_SHAPE, _BYTE_SHAPE._replace(is_int16=True))
     for shortfall in (0, 1)
 )
 _multiply_tall_gradient_block, _multiply_gradient_block = (
@@ -131,7 +128,7 @@ def _multiply_panel(
     full_count = inputs.row_count - block_count * (_BLOCK_HEIGHT - 1)  # The other blocks are short.
     prefetch_address, prefetch_bytes = prefetch
     total_word_count = block_count * word_count * (PANEL_WIDTH // WEIGHT_PANEL_WIDTH)
-    prefetch_stride = min(VECTOR_BYTES // RUN_LENGTH, prefetch_bytes // total_word_count + 1)
+    prefetch_stride = min(VECTOR_BYTES // PREFETCH_PERIOD, prefetch_bytes // total_word_count + 1)
     panel_stride = WEIGHT_PANEL_WIDTH * WORD_BYTES
     span_totals = _reserve_span_totals(DEPTH_BLOCK_SIZE)
     for offset in range(0, PANEL_STRIDE, panel_stride):

@@ -6,7 +6,12 @@ from typing import Any
 from numba.core.types import int64
 
 from splittune.engine.kernels.codegen import memory
-from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel, define_intrinsic
+from splittune.engine.kernels.codegen.compilation import (
+    HAS_SEPARATE_ADDERS,
+    compile_inline,
+    compile_kernel,
+    define_intrinsic,
+)
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
@@ -27,6 +32,7 @@ from splittune.engine.kernels.codegen.vectors import (
     VECTOR_BYTES,
     WIDE_LANE_COUNT,
     Vector,
+    broadcast_scalar,
     broadcast_wide,
     emit_broadcast,
     multiply_add,
@@ -34,6 +40,11 @@ from splittune.engine.kernels.codegen.vectors import (
     select_less,
 )
 from splittune.engine.kernels.products import int8_operands, int16_operands
+from splittune.engine.kernels.products.integer_microkernel import (
+    PAIR_PERIOD,
+    add_short_products,
+    negate_totals,
+)
 from splittune.engine.kernels.products.layouts import (
     DEPTH_BLOCK_SIZE,
     HEADER_ROW_COUNT,
@@ -71,6 +82,21 @@ def _multiply_by_centers(columns: Matrix, index: int, calibration: Matrix) -> fl
     return float(reduce_sum(products))
 
 
+_add_products = define_intrinsic(VECTOR(VECTOR, VECTOR, VECTOR))(add_short_products)
+
+
+@compile_inline
+def _write_initial_totals(words: int, word_count: int, target: int) -> None:
+    """Write a row of initial totals for one sum over word_count rows of shorts, at the address words."""
+    for offset in range(0, PANEL_STRIDE, VECTOR_BYTES):
+        totals = broadcast_scalar(0.0)
+        for index in range(PAIR_PERIOD - 1, word_count if HAS_SEPARATE_ADDERS else 0, PAIR_PERIOD):
+            address = words + index * PANEL_STRIDE + offset
+            first, second = memory.load_full_vector(address - PANEL_STRIDE), memory.load_full_vector(address)
+            totals = _add_products(first, second, totals)
+        memory.store_full_vector(target + offset, negate_totals(totals))
+
+
 @compile_kernel
 def pack_weight_panel(
     columns: Matrix, calibration: Matrix, address: int, element_type: ElementType, workspace: int
@@ -92,17 +118,18 @@ def pack_weight_panel(
     clear_matrix(Matrix(panel, PANEL_STRIDE, HEADER_ROW_COUNT, PANEL_WIDTH, ElementType.FLOAT32))
     clear_matrix(Matrix(span_totals, PANEL_STRIDE, SPAN_COUNT, PANEL_WIDTH, ElementType.FLOAT32))
     for index in range(columns.row_count):
-        source, offset, total = get_scale_address(rows, index, 0), index * WORD_BYTES, 0
+        source, offset = get_scale_address(rows, index, 0), index * WORD_BYTES
         memory.store_scalar(panel + offset, memory.load_scalar(source))
         for span in range(SPAN_COUNT if element_type == ElementType.INT16 else 1):
             span_total = memory.load_int32(source + span * ROW_HEADER_BYTES + FLOAT32_BYTES)
             memory.store_int32(span_totals + span * PANEL_STRIDE + offset, span_total)
-            total += span_total
-        memory.store_int32(panel + TOTALS_OFFSET + offset, total)
+        memory.store_int32(panel + TOTALS_OFFSET + offset, memory.load_int32(source + FLOAT32_BYTES))
         if calibration.address:
             memory.store_scalar(
                 panel + TERMS_OFFSET + offset, _multiply_by_centers(columns, index, calibration)
             )
+    if element_type == ElementType.INT16:  # For INT15 inputs, whose pairs do not restart with each span.
+        _write_initial_totals(panel + WORDS_OFFSET, word_count, panel + TOTALS_OFFSET)
     for start in range(panel, panel + PANEL_STRIDE, WEIGHT_PANEL_WIDTH * WORD_BYTES):
         for row in range(count_panel_rows(round_up(depth, PANEL_WIDTH), element_type)):
             for offset in range(0, WEIGHT_PANEL_WIDTH * WORD_BYTES, VECTOR_BYTES):
