@@ -22,7 +22,7 @@ products in an int16, and the spans are added in int32 (journal/1620).
 
 import contextlib
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from llvmlite import ir
@@ -227,17 +227,6 @@ class BlockShape(NamedTuple):
     is_left_panel: bool = False  # Otherwise the left operand is rows, of whole groups of 64 values.
 
 
-@contextlib.contextmanager
-def _emit_loop(builder: Any, emit_condition: Callable[[], Any]) -> Iterator[None]:
-    """Repeat the body while its condition holds."""
-    body, end = builder.append_basic_block(), builder.append_basic_block()
-    builder.cbranch(emit_condition(), body, end)
-    builder.position_at_end(body)
-    yield
-    builder.cbranch(emit_condition(), body, end)
-    builder.position_at_end(end)
-
-
 class _Cursor:
     """An address that advances. It stays one register, from which LLVM derives no other."""
 
@@ -251,6 +240,17 @@ class _Cursor:
     def advance_address(self, count: int = 1) -> None:
         address = emit_address(self._builder, self.load_address(), count, self._stride)
         self._builder.store(_emit_opaque_copy(self._builder, address), self._variable)
+
+    @contextlib.contextmanager
+    def emit_loop(self, last_address: Any) -> Iterator[None]:
+        """Repeat the body, which advances the address, while that is at most last_address."""
+        builder = self._builder
+        body, end = builder.append_basic_block(), builder.append_basic_block()
+        builder.cbranch(builder.icmp_signed("<=", self.load_address(), last_address), body, end)
+        builder.position_at_end(body)
+        yield
+        builder.cbranch(builder.icmp_signed("<=", self.load_address(), last_address), body, end)
+        builder.position_at_end(end)
 
 
 class _Block:
@@ -344,9 +344,7 @@ class _Block:
         has_remainder = shape.is_left_panel or LANE_COUNT % sum(shape.run_lengths)
         for run_lengths in (shape.run_lengths, (1,)) if has_remainder else (shape.run_lengths,):
             last = emit_address(builder, stop, -sum(run_lengths), self._right_stride)
-            with _emit_loop(
-                builder, lambda last=last: builder.icmp_signed("<=", self._right_cursor.load_address(), last)
-            ):
+            with self._right_cursor.emit_loop(last):
                 self._emit_iteration(run_lengths)
 
     def _emit_initial_totals(self, address: Any, headers: Any) -> None:
