@@ -146,6 +146,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1622 Prefetches without bursts](1622-prefetches-without-bursts.md)
 - [1880 A float32 plus pass for float16 uploads](1880-float32-for-float16-uploads.md)
 - [1881 Shorter innermost loops, and where a step's time remains](1881-shorter-loops.md)
+- [2000 Float16 uploads in adapter jobs](2000-float16-uploads-with-adapters.md)
+- [2001 A pair in every three words](2001-a-pair-in-every-three-words.md)
 - [1841 Optimizing each kernel once](1841-optimizing-each-kernel-once.md)
 
 ## The optimizer and its encodings
