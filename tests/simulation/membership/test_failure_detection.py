@@ -58,6 +58,21 @@ def test_one_refused_connection_removes_at_most_one_member():
             await simulation.wait_for_full_pool()
 
 
+def test_member_that_misses_the_heartbeats_of_one_peer_after_another_evicts_none_of_them():
+    simulation = Simulation(35, server_count=8)
+
+    @run_after_warm_up(simulation)
+    async def cut_incoming_links():
+        for name in ("s2", "s4", "s5"):
+            simulation.cut_links.clear()
+            simulation.cut_links.update([(name, "s1")])
+            for _ in range(40):
+                await asyncio.sleep(0.05)
+                assert set(simulation.names) - set(get_member_ids(simulation)) <= {"s1"}
+        assert "s1" not in get_member_ids(simulation)
+        simulation.cut_links.clear()
+
+
 def test_idle_pool_rarely_writes_to_the_metadata_store():
     simulation = Simulation(31)
 

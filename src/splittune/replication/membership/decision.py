@@ -222,9 +222,10 @@ def _select_connected(
     """Remove the worst-connected members until all remaining pairs reach each other."""
     selected_ids = set(member_ids)
     while True:
-        broken_counts = dict.fromkeys(selected_ids, 0)
+        broken_counts, reporter_ids = dict.fromkeys(selected_ids, 0), set[str]()
         for key in selected_ids:
             for unreachable_id in selected_ids - get_reachable_ids(observation.heartbeats[key]) - {key}:
+                reporter_ids.add(key)
                 broken_counts[key] += 1
                 broken_counts[unreachable_id] += 1
         suspects = [
@@ -232,6 +233,7 @@ def _select_connected(
                 key in observation.overdue_ids,
                 count,
                 observation.meets_policy(selected_ids - {key}),  # A zone's only member stays.
+                key in reporter_ids,  # A starved member misses one peer after another (journal/bugs/2081).
                 key != observation.member_id,
                 key,
             )
