@@ -52,9 +52,9 @@ def check_completion(
     labels = np.array(candidate["token_ids"], "<i4")
     payload = {"note_lengths": np.array([len(labels)], "<u2").tobytes(), "labels": labels.tobytes()}
     payload |= {"plus": activations, "minus": activations}
-    losses = back.compute_losses(
-        {name: torch.from_numpy(array) for name, array in weights.items()}, payload, 0
-    )
+    # With Pythia-70m, PyTorch's own error in float32 can exceed the tolerance.
+    tensors = {name: torch.from_numpy(array).double() for name, array in weights.items()}
+    losses = back.compute_losses(tensors, payload, 0)
     error = abs(math.log(candidate["probability"]) + float(losses[-1]))
     name = "P4 a completion has the probability of its version"
     findings.add_error(name, error, _LOG_PROBABILITY_TOLERANCE, exchange.response)

@@ -79,13 +79,14 @@ class Back:
         """Return each token's loss in the plus pass (0) or the minus pass (1)."""
         architecture = self._job["architecture"]
         labels = torch.tensor(np.frombuffer(payload["labels"], "<i4")).long()
-        hidden = torch.tensor(decode_passes(payload)[pass_index])
+        dtype = weights["head.weight"].dtype
+        hidden = torch.tensor(decode_passes(payload)[pass_index], dtype=dtype)
         hidden.requires_grad_(weights["head.weight"].requires_grad)
         lengths = np.frombuffer(payload["note_lengths"], "<u2").tolist()
         segment_rows = list_segment_rows(lengths, decode_passes(payload))
         mask = torch.block_diag(*(torch.ones(length, length).tril() for length in lengths)).bool()
         positions = torch.cat([torch.arange(length) for length in lengths])
-        angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"])
+        angles = positions[:, None] * torch.tensor(architecture["rotary_frequencies"], dtype=dtype)
 
         def clip_gradient(name: str, value: Tensor) -> Tensor:
             if uses_clipping and value.requires_grad:
