@@ -405,3 +405,6 @@ open when the entry was written. This index marks those that a later entry close
 - [1751 A replacement skipped added notes whose texts had been removed](1751-a-replacement-skipped-removed-texts.md)
 - [1860 Added notes were skipped or repeated after a removal](1860-added-notes-after-a-removal.md)
 - [1861 A reset after a restore missed a credential](1861-a-reset-after-a-restore-missed-a-credential.md)
+- [1863 A server did not reconnect after a partition](1863-a-server-did-not-reconnect-after-a-partition.md)
+- [2081 A starved server evicted its healthy peers](2081-a-starved-server-evicted-its-peers.md)
+- [2082 A removal hid an equal new note](2082-a-removal-hid-an-equal-new-note.md)

@@ -119,6 +119,21 @@ def test_text_that_a_replacement_removes_before_its_first_step_returns_as_a_new_
     assert count_trained_notes(pool) == {text: PASS_COUNT * count for text, count in expected_counts.items()}
 
 
+@pytest.mark.parametrize("directory_name", ["state", "replacement"])
+@pytest.mark.parametrize("added_count", [0, 1])
+def test_removal_of_one_of_equal_notes_before_the_first_step_changes_no_other_count(
+    pool, open_device, directory_name, added_count
+):
+    with open_device(notes=()) as device:
+        device.add_notes(["bin empty"] * 2)
+        device.train(1000)
+    with open_device(directory_name, ()) as device:
+        device.remove_notes(device.add_notes(["bin empty"] * (2 + added_count))[:1])
+        device.train(1000)
+
+    assert count_trained_notes(pool) == {"bin empty": (2 + added_count) * PASS_COUNT}
+
+
 def test_note_that_a_new_device_removes_and_adds_before_its_first_step_repeats_no_pass(pool, open_device):
     with open_device(notes=()) as device:
         device.remove_notes(device.add_notes(["bin empty"]))

@@ -4,12 +4,13 @@ import contextlib
 import hashlib
 import sqlite3
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
 
 from splittune.common.durability import sync_path
 from splittune.common.errors import SplittuneError
+from splittune.device.passes.removals import DeferredRemovals
 
 NOTE_STORE_FORMAT_VERSION = 1
 # It leaves its transaction open, which saves the syncs of a commit.
@@ -22,7 +23,7 @@ _CREATE_SCHEMA = f"""
         text TEXT NOT NULL,
         has_explicit_id INTEGER NOT NULL
     );
-    CREATE TABLE deferred_removals (text_hash TEXT, occurrence INTEGER, PRIMARY KEY (text_hash, occurrence));
+    CREATE TABLE deferred_removals (text_hash TEXT, note_count INTEGER, removed_count INTEGER);
     PRAGMA user_version = {NOTE_STORE_FORMAT_VERSION};
 """
 
@@ -80,20 +81,16 @@ class NoteStore:
             return count
 
     @contextlib.contextmanager
-    def take_deferred_removals(self) -> Iterator[list[tuple[int, int]]]:
-        """Yield the deferred removals of notes without an id, and delete them unless the block raises.
-
-        Each is a text key and an occurrence, which counts from that of the last stored note with that text.
-        """
+    def take_deferred_removals(self) -> Iterator[list[DeferredRemovals]]:
+        """Yield the deferred removals of notes without an id, and delete them unless the block raises."""
         with self._lock:
             if not self._path.exists():
                 yield []
             else:
                 with self._open_transaction() as connection:
-                    rows = connection.execute("SELECT * FROM deferred_removals").fetchall()
-                    counts = {key: len(_list_numbers(connection, key)) for key in dict(rows)}
-                    yield [(int.from_bytes(bytes.fromhex(key), "little"), n - counts[key]) for key, n in rows]
-                    if rows:
+                    removals = _read_deferred_removals(connection)
+                    yield removals
+                    if removals:
                         connection.execute("DELETE FROM deferred_removals")
             self.may_have_deferred_removals = False
 
@@ -157,6 +154,17 @@ def _defer_removals(connection: sqlite3.Connection, note_ids: Sequence[str]) -> 
     query = "SELECT 1 FROM notes WHERE id = ? AND NOT has_explicit_id"
     found_ids = (note_id for note_id in set(note_ids) if connection.execute(query, [note_id]).fetchone())
     for text_hash, removed_count in Counter(note_id.partition("-")[0] for note_id in found_ids).items():
-        count = len(_list_numbers(connection, text_hash))
-        rows = ((text_hash, count - index) for index in range(removed_count))
-        connection.executemany("INSERT OR IGNORE INTO deferred_removals VALUES (?, ?)", rows)
+        row = text_hash, len(_list_numbers(connection, text_hash)), removed_count
+        connection.execute("INSERT INTO deferred_removals VALUES (?, ?, ?)", row)
+
+
+def _read_deferred_removals(connection: sqlite3.Connection) -> list[DeferredRemovals]:
+    calls = defaultdict[str, list[tuple[int, int]]](list)
+    for text_hash, *call in connection.execute("SELECT * FROM deferred_removals ORDER BY rowid"):
+        calls[text_hash].append(tuple(call))
+    return [
+        DeferredRemovals(
+            int.from_bytes(bytes.fromhex(key), "little"), len(_list_numbers(connection, key)), text_calls
+        )
+        for key, text_calls in calls.items()
+    ]

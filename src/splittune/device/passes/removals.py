@@ -1,5 +1,6 @@
 """Records which notes were removed, so that an equal text that comes later is a new note (journal/1346)."""
 
+import itertools
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +17,14 @@ from splittune.device.passes.packer import NotePacker
 REMOVAL_DELAY_SECONDS = 2.0
 
 _NO_KEYS = np.empty(0, np.uint64)
+
+
+class DeferredRemovals(NamedTuple):
+    """Of the added notes without an id that have one text, before the device had the pool's history."""
+
+    text_key: int
+    stored_count: int  # Of such notes now.
+    calls: list[tuple[int, int]]  # For each in order: the number of such notes, and of those that it removed.
 
 
 class _Change(NamedTuple):
@@ -94,20 +103,36 @@ class RemovalLog:
         if len(keys := np.setdiff1d(earlier_keys, np.array(self._packer.index.segment_keys, np.uint64))):
             self._record_change(_Change(generation_keys=self._packer.counts.derive_generation_keys(keys)))
 
-    def record_deferred_removals(self, removals: list[tuple[int, int]]) -> None:
-        """Start a new generation of the segments of `NoteStore.take_deferred_removals` that had a pass."""
-        counts, found_keys = self._packer.counts, list[Keys]()
-        rows = np.array(removals, [("text_key", np.uint64), ("occurrence", np.int64)])
-        rows["occurrence"] += self._packer.index.text_keys.get_counts(rows["text_key"])
-        rows = rows[rows["occurrence"] > 0]
-        while len(rows):  # The next segment of each note.
-            index = len(found_keys)
-            keys = np.array([derive_segment_key(key, n, index) for key, n in rows.tolist()], np.uint64)
-            has_pass = counts.get_progress(keys) > 0
-            rows = rows[has_pass]
-            found_keys.append(keys[has_pass])
-        if len(keys := np.concatenate([_NO_KEYS, *found_keys])):
-            self._record_change(_Change(generation_keys=counts.derive_generation_keys(keys)))
+    def record_deferred_removals(self, removals: list[DeferredRemovals]) -> None:
+        """Give the added notes the pass counts that remain after removals (journal/bugs/2082)."""
+        counts, generation_keys = self._packer.counts, [_NO_KEYS]
+        text_keys = np.array([item.text_key for item in removals], np.uint64)
+        note_counts = self._packer.index.text_keys.get_counts(text_keys)
+        # The listed notes with that text precede the added ones.
+        groups = [
+            (item, range(first := count - item.stored_count + 1, first + max(item.calls)[0]))
+            for item, count in zip(removals, note_counts.tolist(), strict=True)
+        ]
+        segment_index = 0
+        while groups:
+            segments = ((item.text_key, n, segment_index) for item, numbers in groups for n in numbers)
+            keys = np.fromiter(itertools.starmap(derive_segment_key, segments), np.uint64)
+            earlier_counts, _ = counts.get_counts(keys, ignores_removal=np.ones(len(keys), bool))
+            starts = np.cumsum([0, *(len(numbers) for _, numbers in groups)])
+            has_pass = np.maximum.reduceat(counts.get_progress(keys), starts[:-1]) > 0
+            pass_counts = earlier_counts.copy()
+            for index in np.flatnonzero(has_pass):
+                _remove_highest_counts(pass_counts[starts[index] :], groups[index][0].calls)
+            is_changed = pass_counts != earlier_counts
+            generation_keys.append(counts.derive_generation_keys(keys[is_changed], pass_counts[is_changed]))
+            groups, segment_index = list(itertools.compress(groups, has_pass)), segment_index + 1
+        # `record_missing_notes` would otherwise remove these duplicates again.
+        missing_counts = (self._count_logged_notes(text_keys) - note_counts.clip(1)).clip(0)
+        removed_counts = [sum(count for _, count in item.calls) for item in removals]
+        duplicates = text_keys.repeat(np.minimum(missing_counts, np.array(removed_counts, np.int64)))
+        change = _Change(generation_keys=np.concatenate(generation_keys), removed_duplicates=duplicates)
+        if any(map(len, change)):
+            self._record_change(change)
 
     def _find_missing_notes(self, has_list: bool) -> _Change:
         index = self._packer.index
@@ -157,6 +182,13 @@ class RemovalLog:
         self._removed_duplicates.add_keys(change.removed_duplicates)
         if len(change.generation_keys):
             self._packer.schedule.clear_queue()
+
+
+def _remove_highest_counts(pass_counts: Counts, calls: list[tuple[int, int]]) -> None:
+    """Apply `DeferredRemovals.calls` to the counts by occurrence. The freed occurrences have no pass."""
+    for note_count, removed_count in calls:
+        kept_indexes = np.sort(pass_counts[:note_count].argsort(kind="stable")[:-removed_count])
+        pass_counts[:note_count] = np.pad(pass_counts[kept_indexes], (0, removed_count))
 
 
 def _split_change(change: _Change, other: _Change) -> tuple[_Change, _Change]:
