@@ -23,6 +23,7 @@ import psutil
 _TURN_SECONDS, _SETTLING_SECONDS = int(os.environ.get("TURN_SECONDS", "6")), 2
 _COMPUTE_POLICY, _NICENESS = os.SCHED_OTHER, 10
 _SLICE_NANOSECONDS = 0  # Of the other threads; 0 is the default. It needs Linux 6.12 on x86-64.
+_COMPUTE_SLICE_NANOSECONDS = 0
 _HAS_BUSY_PROGRAM = False  # Beside the servers that have the variable BUSY_PROGRAM.
 _IS_PINNED = False  # Whether each compute thread has its own core.
 
@@ -85,6 +86,7 @@ def list_changes(name: str) -> list[tuple[object, str, object]]:
         "lowest_priority": [(sys.modules[__name__], "_NICENESS", 19)],
         "idle_policy": [(sys.modules[__name__], "_COMPUTE_POLICY", os.SCHED_IDLE)],
         "short_slices": [(sys.modules[__name__], "_SLICE_NANOSECONDS", 200_000)],
+        "long_slices": [(sys.modules[__name__], "_COMPUTE_SLICE_NANOSECONDS", 100_000_000)],
         "groups": [(coordinator, "count_groups", lambda ranks, _: max(1, (max(ranks, default=0) + 1) // 16))],
         "fused": [(proposer, "_DEFERRED_FRACTION", 0.0)],
         "half_deferred": [(proposer, "_DEFERRED_FRACTION", 0.5)],
@@ -113,6 +115,11 @@ def select_variant(unix_time: float, variant_count: int) -> int:
     return random.Random(cycle).sample(range(variant_count), variant_count)[index]
 
 
+def set_scheduling(thread_id: int, policy: int, niceness: int, slice_nanoseconds: int) -> None:
+    attributes = struct.pack("IIQiIQQQ", 48, policy, 0, niceness, 0, slice_nanoseconds, 0, 0)
+    ctypes.CDLL(None).syscall(314, thread_id, attributes, 0)  # sched_setattr
+
+
 def switch_variants(all_changes: list[list[tuple[object, str, object]]]) -> None:
     defaults = [(owner, name, getattr(owner, name)) for changes in all_changes for owner, name, _ in changes]
     while True:
@@ -122,12 +129,10 @@ def switch_variants(all_changes: list[list[tuple[object, str, object]]]) -> None
         threads = [thread for thread in threading.enumerate() if thread.name.startswith("compute")]
         for core, thread in zip(cores, threads, strict=False):
             os.sched_setaffinity(thread.native_id, [core] if _IS_PINNED else cores)
-            os.sched_setscheduler(thread.native_id, _COMPUTE_POLICY, os.sched_param(0))
-            os.setpriority(os.PRIO_PROCESS, thread.native_id, _NICENESS)
-        attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, 0, 0, _SLICE_NANOSECONDS, 0, 0)
+            set_scheduling(thread.native_id, _COMPUTE_POLICY, _NICENESS, _COMPUTE_SLICE_NANOSECONDS)
         other_ids = {thread.native_id for thread in set(threading.enumerate()).difference(threads)}
         for thread_id in other_ids | {child.pid for child in psutil.Process().children()}:
-            ctypes.CDLL(None).syscall(314, thread_id, attributes, 0)  # sched_setattr
+            set_scheduling(thread_id, os.SCHED_OTHER, 0, _SLICE_NANOSECONDS)
         if _HAS_BUSY_PROGRAM and "BUSY_PROGRAM" in os.environ:
             subprocess.Popen(
                 ["timeout", "--foreground", str(_TURN_SECONDS - 0.2), "sh", "-c", "while :; do :; done"]

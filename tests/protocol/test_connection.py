@@ -1,5 +1,7 @@
 import contextlib
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -7,6 +9,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.common.secrets import create_secrets
 from splittune.protocol.connection import ConnectionFailedError, InactivityTimeouts, PoolConnection
 from splittune.protocol.server_list import normalize_url
+from tests.support.faults.control import drop_incoming_packets
 
 
 @pytest.mark.parametrize(
@@ -51,3 +54,42 @@ def test_failover_from_a_silent_server_skips_other_silent_ones(tmp_path):
                 )
 
             assert connection.request_url == urls[-1]
+
+
+@contextlib.contextmanager
+def connect_to_idle_server(tmp_path):
+    """Yield an open `PoolConnection` and the server's socket for it, which nothing reads."""
+    secrets = create_secrets(tmp_path / "secrets")
+    context = secrets.create_server_context()
+    context.num_tickets = 0
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as executor:
+        session = executor.submit(lambda: context.wrap_socket(listener.accept()[0], server_side=True))
+        urls = [f"https://127.0.0.1:{listener.getsockname()[1]}"]
+        with contextlib.closing(PoolConnection(urls, secrets.issue_credential("device"))) as connection:
+            connection.connect(60)
+            with session.result() as server_socket:
+                yield connection, server_socket
+
+
+def test_request_to_a_silent_machine_fails_before_the_heartbeat_timeout(tmp_path):
+    with connect_to_idle_server(tmp_path) as (connection, server_socket):
+        server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)  # For the handshake.
+        drop_incoming_packets(server_socket, 1.0)
+
+        with pytest.raises(ConnectionFailedError, match="acknowledged no part"):
+            connection.send_request(
+                "POST", "/v1/submit", bytes(20_000), timeout_seconds=60, inactivity=InactivityTimeouts(1, 30)
+            )
+
+
+def test_request_to_a_slow_server_waits_for_the_heartbeat_timeout(tmp_path):
+    with connect_to_idle_server(tmp_path) as (connection, server_socket):
+        timer = threading.Timer(1, server_socket.sendall, [b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"])
+        timer.start()
+
+        response = connection.send_request(
+            "POST", "/v1/submit", bytes(20_000), timeout_seconds=60, inactivity=InactivityTimeouts(0.05, 30)
+        )
+
+        timer.join()
+        assert response.status == 200

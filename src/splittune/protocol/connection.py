@@ -157,6 +157,8 @@ class PoolConnection:
                     stream = self._open_connection(timeout_seconds, inactivity.handshake_seconds)
                     self._set_timeout(stream.sock, inactivity.request_seconds, timeout_seconds)
                     stream.send_request(method, path, {**self._headers, **(headers or {})}, body)
+                    if is_reused:  # It has had no handshake, which would have found a failed machine as soon.
+                        stream.check_delivery(inactivity.handshake_seconds + self._round_trip_seconds)
                     return self._read_response(stream, deadline, consume_body, should_continue)
                 except HTTP_ERRORS as error:
                     if not is_reused or isinstance(error, TimeoutError):

@@ -8,6 +8,8 @@ from collections.abc import Iterator, Mapping
 
 import h11
 
+from splittune.common.tcp import is_peer_silent
+
 HTTP_ERRORS = (OSError, UnicodeError, h11.ProtocolError)
 _CHUNK_SIZE_BYTES = 1 << 20
 _TLS_RECORD_BYTES = 1 << 14
@@ -37,6 +39,19 @@ class HttpStream:
         self.sock.sendall(request)
         if is_corked:
             self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+
+    def check_delivery(self, timeout_seconds: float) -> None:
+        """Raise TimeoutError if the peer's machine acknowledges no part of the request in that time.
+
+        Otherwise wait for the first data, as a read does.
+        """
+        socket_seconds = self.sock.gettimeout()
+        if socket_seconds is None or socket_seconds <= timeout_seconds or self._has_data(timeout_seconds):
+            return
+        if is_peer_silent(self.sock, timeout_seconds):
+            raise TimeoutError("the server's machine acknowledged no part of the request")
+        if not self._has_data(socket_seconds - timeout_seconds):
+            raise TimeoutError("timed out while waiting for the response")
 
     def read_head(self, deadline: float = math.inf) -> h11.Response:
         """Return the final response, skipping interim ones until deadline, a monotonic time."""
@@ -77,7 +92,10 @@ class HttpStream:
             try:
                 return self.sock.recv(_TLS_RECORD_BYTES)
             except TimeoutError:
-                with selectors.PollSelector() as selector:
-                    selector.register(self.sock, selectors.EVENT_READ)
-                    if not selector.select(0):
-                        raise
+                if not self._has_data(0):
+                    raise
+
+    def _has_data(self, timeout_seconds: float) -> bool:
+        with selectors.PollSelector() as selector:
+            selector.register(self.sock, selectors.EVENT_READ)
+            return bool(selector.select(timeout_seconds))

@@ -32,6 +32,9 @@ _RETRY_SECONDS = {
 # The first rounds after an abort are short, so that the oldest steps do not wait for the whole backlog.
 # They grow, because the smallest drains no backlog at half of the capacity (journal/0372, 0911).
 _SHORT_ROUND_FRACTIONS = 0.2, 0.3, 0.45, 0.75
+# The part of a full round's time that an empty one takes too. Above it, short rounds would hardly be faster,
+# and would ack fewer steps than arrive (journal/1773).
+_MAX_SHORT_OVERHEAD_FRACTION = 0.42
 # Of the first steps that a process takes. After a restart, a full round would delay the first ack by most of
 # target_round_seconds (journal/0450).
 _FIRST_ROUND_FRACTION = 0.1
@@ -84,7 +87,8 @@ class StepScheduler:
         self._scored_version: float = -1  # Of the last take.
         self._take_time = -math.inf
         self._has_taken_steps = self._is_streaming = False
-        self._short_fractions: dict[int, float] = {}  # By scored version.
+        self._short_fractions: dict[int, float] = {}  # Of the rounds after an abort, by scored version.
+        self._is_round_short = False  # The one of the last take.
         self._min_ticket_version = 0  # For the next round.
         self._remaining_token_count = 0  # That the round of the last take may still get.
         self._sent_load = self._build_load_report()
@@ -297,7 +301,8 @@ class StepScheduler:
     def _start_round(self, scored_version: int, now: float) -> None:
         capacity, step_count = self.capacity, min(self.queue.deferred_step_count, len(self.queue))
         if step_count > _SATURATED_ROUNDS * capacity.target_round_seconds * capacity.steps_per_second:
-            capacity.record_backlog(scored_version - 1)
+            if not self._is_round_short:  # That one shows nothing about the capacity.
+                capacity.record_backlog(scored_version - 1)
             if self._is_streaming:  # The round would have taken the later steps too.
                 step_count = len(self.queue)
         self._controller.record_standing_queue(step_count, now)
@@ -338,25 +343,29 @@ class StepScheduler:
         )
 
     def _pop_steps(self, now: float, short_fraction: float) -> list[QueuedStep]:
-        capacity, is_short = self.capacity, short_fraction > 0
+        capacity = self.capacity
+        overhead_fraction = capacity.predict_ack_seconds(0) / capacity.predict_ack_seconds(
+            capacity.round_token_budget
+        )
+        can_be_short = overhead_fraction < _MAX_SHORT_OVERHEAD_FRACTION
+        is_short = short_fraction > 0 and can_be_short
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
         late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
-        if is_short or now < self._failover_end_time:
+        if is_short or (now < self._failover_end_time and can_be_short):
             self.queue.sort_steps(lambda times: times.received - times.failover_seconds)
         elif self._controller.is_overload_deep(now):
             self.queue.sort_steps(lambda times: times.received)
         else:
             self.queue.sort_steps(lambda times: late_wait_seconds < now - times.received < max_wait_seconds)
-        # If memory limits the round, its exchange takes longer than its computation, however short that is.
-        is_short = is_short and capacity.round_token_budget < capacity.max_round_tokens
         fraction = short_fraction if is_short else _TAKEN_FRACTION
         # A smaller queue stays whole, since closed-loop devices would remain in two groups (journal/0292).
         if not self._has_taken_steps and capacity.tokens_per_second and self.has_backlog(0.6):
             fraction = _FIRST_ROUND_FRACTION
         max_token_count = min(round(fraction * capacity.round_token_budget), capacity.max_round_tokens)
         steps = self.queue.pop_steps(max_token_count)
-        if fraction == _TAKEN_FRACTION:
+        self._is_round_short = fraction != _TAKEN_FRACTION
+        if not self._is_round_short:
             max_token_count = min(
                 round(_STREAMED_FRACTION * capacity.round_token_budget), capacity.max_round_tokens
             )
