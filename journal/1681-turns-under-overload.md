@@ -44,6 +44,9 @@ A run before streaming rounds had 84.5%. No run of the earlier code finished, so
 
 **Cost.** A refused device waits about twice as long as before, also just after the overload has ended, and then takes two or three steps.
 
+That cost made `test_refusals_end_with_the_overload` wait 20 s instead of 10 before it requires every step on time. In its old window, 97.4 to 99.8% are. Slots for 65% of the capacity restore it on three seeds, but take
+1.7 `begin` requests an ack instead of 1.2, and fail two other tests: 86% of the capacity with uploads of 3 s, and 16% refusals in a slight overload. Six settings of a share that rises from 40 to 65 or 70% each failed one to three of these four tests.
+
 ## Slow rounds
 
 A step in a round cannot be refused, so with rounds of over 3 s some acks followed the grant's timeout of 4.9 s (bugs/1201). The server knows that its rounds are slow, so the grant now

@@ -48,6 +48,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1770 The wait for updates](1770-the-wait-for-updates.md)
 - [1771 Deferred minus passes](1771-deferred-minus-passes.md)
 - [1772 Pools of 56 and 24 servers](1772-pools-of-56-and-24.md)
+- [1773 Recovery from a change of members](1773-recovery-from-a-change-of-members.md)
+- [1774 Pythia-1.4b with adapters on 24 servers](1774-the-real-model-on-24-servers.md)
 - [2060 The event loop at a large pool's rate](2060-the-event-loop-at-scale.md)
 - [1640 Taking bytes off the exchange's critical path](1640-the-exchange.md)
 - [1641 Relays for more members than tiles](1641-relays-for-more-members-than-tiles.md)

@@ -237,6 +237,38 @@ def test_slowest_rounds_still_take_steps_and_refuse_the_rest():
     assert list_refused_steps(steps) == steps[len(taken_steps) :]
 
 
+def test_steps_keep_their_order_if_rounds_are_too_long_for_any_to_be_on_time():
+    settings = PoolSettings(target_round_seconds=2.6)
+    scheduler = StepScheduler(settings, 32, "url", random.Random(0), lambda: 4.0)
+    scheduler.capacity.set_initial_speed(400, 2.0)
+    scheduler.capacity.round_ack_seconds = 4.0
+    steps = [enqueue_step(scheduler, create_device(key)) for key in range(2)]
+    steps[1].times.received = 3.9
+
+    assert scheduler.take_steps(0) == steps
+
+
+@pytest.mark.parametrize(("ack_seconds", "is_short"), [(0.6, True), (1.1, False)])
+def test_round_after_an_abort_is_short_only_if_the_exchange_is_fast(ack_seconds, is_short):
+    scheduler = create_scheduler()
+    steps = fill_queue(scheduler, 32)
+    scheduler.return_steps(scheduler.take_steps(0))
+    for version in (1, 2, 3):
+        report = RoundReport(
+            version=version,
+            records=np.zeros(0, STEP_RECORD_DTYPE),
+            local_step_count=150,
+            local_token_count=5_000,
+            is_size_limited=False,
+            compute_seconds=0.5,
+            phase_seconds={"commit": ack_seconds},
+        )
+        scheduler.record_round(report)
+    scheduler.record_abort()
+
+    assert (len(scheduler.take_steps(3)) < len(steps) / 10) == is_short
+
+
 def test_steps_of_an_aborted_round_are_not_refused_for_their_wait():
     clock = [0.1]
     scheduler, steps = create_slow_scheduler(clock, ack_seconds=1.0)

@@ -42,6 +42,7 @@ _FIRST_ROUND_FRACTION = 0.1
 # that would be late anyway get only the spare capacity, for a limited time (journal/0206). These durations
 # are multiples of target_round_seconds.
 _LATE_ACK_ROUNDS = 2.6
+_MAX_LATE_ACK_SECONDS = 1.82  # With longer rounds all steps are late, and so keep their order (journal/1774).
 _MAX_POSTPONEMENT_ROUNDS = 4.0
 _FAILOVER_ROUNDS = 15.0  # Until nearly all devices of a lost server have moved.
 _FAILOVER_WAIT_ROUNDS = 0.4  # How long their steps have waited there (journal/0911).
@@ -350,7 +351,8 @@ class StepScheduler:
         can_be_short = overhead_fraction < _MAX_SHORT_OVERHEAD_FRACTION
         is_short = short_fraction > 0 and can_be_short
         max_wait_seconds = _MAX_POSTPONEMENT_ROUNDS * capacity.target_round_seconds
-        late_wait_seconds = _LATE_ACK_ROUNDS * capacity.target_round_seconds - capacity.round_ack_seconds
+        late_ack_seconds = min(_LATE_ACK_ROUNDS * capacity.target_round_seconds, _MAX_LATE_ACK_SECONDS)
+        late_wait_seconds = late_ack_seconds - capacity.round_ack_seconds
         # An overload has no spare capacity, and a failover must bound the latency of its oldest steps.
         if is_short or (now < self._failover_end_time and can_be_short):
             self.queue.sort_steps(lambda times: times.received - times.failover_seconds)
