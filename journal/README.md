@@ -188,6 +188,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1704 Learning speed at three round sizes](1704-learning-speed-by-round-size.md). *Superseded by [1900](1900-large-rounds-and-learning-speed.md).*
 - [1900 The row of 10,000 steps, and learning speed](1900-large-rounds-and-learning-speed.md)
 - [1901 Stale shares and gradient levels in large rounds](1901-stale-shares-and-gradient-levels.md)
+- [2120 Rates above the peak for very large rounds](2120-rates-above-the-peak.md)
 
 ## Devices
 

@@ -39,6 +39,7 @@ SIGN_TABLE = ((np.where(_CODES % 16 < 8, 5, 10) + 16 * np.where(_CODES < 128, 5,
 class Options(msgspec.Struct, forbid_unknown_fields=True):
     reads: list[float]  # In millions of tokens.
     round_steps: int = 10_000  # Of STEP_TOKEN_COUNT tokens.
+    token_scale: int = 1  # The optimizer counts each token this many times, for a scaled-down proxy.
     members: int = 24
     stale_members: int = 6  # These compute before the preceding round's update is applied.
     current_weight: int = 1  # Of the other members' gradients.
@@ -145,14 +146,15 @@ def main():
         if is_last:
             break
         scores += compute_gradients(range(options.stale_members, options.members), options.current_weight)
+        round_token_count = sum(step.token_count for step in round_steps)
         progress = RoundProgress(
-            round_token_count=sum(step.token_count for step in round_steps),
-            trained_token_count=token_count,
+            round_token_count=options.token_scale * round_token_count,
+            trained_token_count=options.token_scale * token_count,
             token_budget=2**53,
             update_count=round_count,
         )
         updates = dict(enumerate(engine.workers.run_tasks(reduce_tile, range(len(engine.tiles)))))
-        round_count, token_count = round_count + 1, token_count + progress.round_token_count
+        round_count, token_count = round_count + 1, token_count + round_token_count
         print(round_count, describe_scores(round_steps, scores), round(time.process_time()), file=sys.stderr)
     engine.close()
 

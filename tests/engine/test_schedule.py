@@ -80,6 +80,19 @@ def test_open_ended_factor_reads_no_budget(round_token_count, token_count, token
     assert compute_learning_rate_factor(progress, settings) == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(
+    ("round_token_count", "token_count", "expected"),
+    [(1000, 10**6, 1), (1500, 10**6, 1.5), (3600, 10**6, 3), (3600, 16 * 10**6, 1.5), (3600, 10**10, 0.3)],
+)
+def test_only_a_round_above_peak_round_tokens_exceeds_the_peak(round_token_count, token_count, expected):
+    settings = TrainingSettings(reference_round_tokens=400, peak_round_tokens=1000)
+    stored_settings = TrainingSettings(reference_round_tokens=400)
+    progress = build_progress(round_token_count, token_count)
+
+    assert compute_learning_rate_factor(progress, settings) == pytest.approx(expected)
+    assert compute_learning_rate_factor(progress, stored_settings) == pytest.approx(min(expected, 1))
+
+
 @pytest.mark.parametrize("round_token_count", [10, 1000])
 def test_average_does_not_depend_on_the_round_size(round_token_count):
     settings = TrainingSettings(average_power=2)

@@ -35,7 +35,7 @@ def train_rounds(training, *values_by_round):
 
 
 def test_every_setting_of_the_optimizer_is_covered():
-    other_names = {"token_budget", "min_round_count", "rehearsal_ratio"}
+    other_names = {"token_budget", "min_round_count", "rehearsal_ratio", "peak_round_tokens"}
 
     assert {f"training.{name}" for name in {*VALUES, *LINEAR_VALUES, *other_names}} == set(LIVE_NAMES)
 
@@ -57,6 +57,15 @@ def test_each_value_gives_the_bits_of_a_job_that_has_it(training, values):
         digests.add(digest)
 
     assert len(digests) == 1 + len(values)
+
+
+def test_peak_round_tokens_can_be_set_in_a_job_without_it():
+    training, values = TrainingSettings(reference_round_tokens=1), {"peak_round_tokens": 256}
+
+    digest = train_rounds(training, values, values)
+
+    assert digest == train_rounds(replace(training, **values), {}, {})
+    assert digest != train_rounds(training, {}, {})
 
 
 def test_momentum_can_be_removed_and_restored():

@@ -1,4 +1,5 @@
 import pytest
+from msgspec import UNSET
 
 from splittune.common.errors import InvalidInputError
 from splittune.job.default_settings import build_sections
@@ -38,6 +39,19 @@ def test_successor_keeps_its_rank_and_gets_the_defaults_of_another(tmp_path):
         successor, new = (build_rank_sections(source, rank) for source in (previous, None))
         assert successor.training == new.training
         assert successor.pool == apply_overrides(new, {"pool": {"max_upload_seconds": 77}}).pool
+
+
+def test_stored_job_keeps_its_peak_rates_and_only_a_successor_without_adapters_may_exceed_them(tmp_path):
+    job = copy_tiny_job(tmp_path, training={"peak_round_tokens": 77})
+    assert build_rank_sections(job.load_settings(), 0).training.peak_round_tokens == 77
+    assert build_rank_sections(job.load_settings(), 8).training.peak_round_tokens is UNSET
+
+    job.settings_path.write_text(job.settings_path.read_text().replace("peak_round_tokens = 77\n", ""))
+    stored = job.load_settings()
+
+    assert stored.resolve_training().peak_round_tokens is UNSET
+    assert build_rank_sections(stored, 0).training.peak_round_tokens == 320_000
+    assert build_rank_sections(None, 0).training.peak_round_tokens == 320_000
 
 
 @pytest.mark.parametrize("rank", [-1, 513, 1.5, "8"])

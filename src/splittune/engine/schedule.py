@@ -29,7 +29,8 @@ def compute_learning_rate_factor(progress: RoundProgress, settings: TrainingSett
         token_count = _count_effective_tokens(progress, settings)
         ramp = min(token_count / (_WARMUP_ROUND_COUNT * whole_round_tokens), 1)
     reference_tokens = settings.reference_round_tokens * math.sqrt(token_count / 1_000_000)
-    size_factor = math.sqrt(min(whole_round_tokens / reference_tokens, 1))
+    max_factor = max(whole_round_tokens / settings.get_peak_round_tokens(), 1)
+    size_factor = min(math.sqrt(whole_round_tokens / reference_tokens), max_factor)
     return ramp * size_factor * compute_round_fraction(progress, settings)
 
 

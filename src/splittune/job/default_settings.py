@@ -22,6 +22,8 @@ _LARGE_SIZE_RATIO = 10
 _LARGE_SNAPSHOT_INTERVAL_VERSIONS = 10
 _ADAPTER_SNAPSHOT_INTERVAL_VERSIONS = 24  # A factor's updates take three times the bytes of a matrix's.
 _ADAPTER_RATES = {"learning_rate": 2.8e-3, "head_learning_rate": 2.8e-3}  # See journal/1903.
+# Not for adapters, which diverge at a higher rate (journal/1903).
+_PEAK_ROUND_TOKENS = 320_000
 _SIZE_DEPENDENT_POOL_NAMES = ("target_round_seconds", "peer_timeout_seconds", "snapshot_interval_versions")
 
 
@@ -45,6 +47,9 @@ def build_sections(
         sections = replace(sections, training=replace(sections.training, adapter_rank=UNSET))
     else:
         sections = apply_overrides(sections, {"training": {"adapter_rank": rank}})
+    if rank != previous_rank or sections.training.peak_round_tokens is UNSET:
+        training = replace(sections.training, peak_round_tokens=UNSET if rank else _PEAK_ROUND_TOKENS)
+        sections = replace(sections, training=training)
     if previous is None or rank != previous_rank:
         pool = _build_pool_defaults(architecture, cut_layer, rank)
         rates = (

@@ -25,7 +25,7 @@ LIVE_NAMES = tuple(
     for name in (
         *("token_budget", "min_round_count"),
         *("learning_rate", "head_learning_rate", "vector_learning_rate", "key_learning_rate_fraction"),
-        *("reference_round_tokens", "linear_round_tokens"),
+        *("reference_round_tokens", "peak_round_tokens", "linear_round_tokens"),
         *("momentum", "matrix_momentum", "muon_iteration_count", "muon_block_rows"),
         *_LINEAR_NAMES,
         *_OPEN_ENDED_NAMES,

@@ -27,6 +27,7 @@ SETTING_LIMITS: dict[str, dict[str, tuple[float, float]]] = {
         "head_learning_rate": (0, _MAX_LEARNING_RATE),
         "vector_learning_rate": (0, _MAX_LEARNING_RATE),
         "reference_round_tokens": (1, _MAX_COUNT),
+        "peak_round_tokens": (1, _MAX_COUNT),
         "linear_round_tokens": (1, _MAX_COUNT),
         "key_learning_rate_fraction": (0, 1),
         "momentum": (0, _MAX_MOMENTUM),

@@ -65,6 +65,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     vector_learning_rate: float = 3e-3
     # The smallest round that gets the peak rates after 1M tokens; see `engine.schedule`.
     reference_round_tokens: int = 81_000
+    # A larger round may exceed the peak rates, by at most its size over this one (journal/2120). `prepare`
+    # sets it for a job without adapters. Default, as in stored jobs: no round exceeds the peak rates.
+    peak_round_tokens: int | UnsetType = UNSET
     # A smaller round acts as a fraction of one of this size, to bound a token's influence (journal/0027).
     linear_round_tokens: int = 512
     # Scales the updates of attention keys' weights. Large queries amplify those updates until attention
@@ -106,11 +109,12 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             "horizon_tokens",
             "min_round_count",
             "reference_round_tokens",
+            "peak_round_tokens",
             "linear_round_tokens",
             "muon_iteration_count",
             "muon_block_rows",
         ):
-            if getattr(self, name) < 1:
+            if getattr(self, name) is not UNSET and getattr(self, name) < 1:
                 raise InvalidInputError(f"training.{name}={getattr(self, name)} must be at least 1")
         for name in (
             "learning_rate",
@@ -147,6 +151,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def get_token_budget(self) -> int:
         return UNLIMITED_TOKEN_BUDGET if self.token_budget is UNSET else self.token_budget
+
+    def get_peak_round_tokens(self) -> float:
+        return math.inf if self.peak_round_tokens is UNSET else self.peak_round_tokens
 
     def get_adapter_rank(self) -> int:
         """Return 0 if every weight is trained."""

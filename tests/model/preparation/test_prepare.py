@@ -172,7 +172,7 @@ def test_successor_of_a_job_with_retired_settings_gets_the_current_ones(tmp_path
         PrepareOptions(model=model_directory, previous_job=first, access_rules=access_rules), tmp_path / "b"
     )
 
-    assert second.load_settings().training == TrainingSettings(token_budget=9)
+    assert second.load_settings().training == TrainingSettings(token_budget=9, peak_round_tokens=320_000)
 
 
 def test_existing_job_is_never_overwritten(tmp_path, model_directory):
