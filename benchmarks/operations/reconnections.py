@@ -98,12 +98,16 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with start_loaded_pool(arguments, DURATION_SECONDS) as run, multiprocessing.Pool(worker_count) as workers:
         epoch, start_time = run.client.get_status().epoch, time.monotonic() + START_SECONDS
+        start_cpu_seconds = run.get_cpu_seconds()
         indexes = range(arguments.reconnecting_devices)
         shards = [
             (arguments.requests, run.pool.job.path, run.pool.urls, indexes[index::worker_count], start_time)
             for index in range(worker_count)
         ]
         seconds, refusal_counts = np.concatenate(workers.starmap(run_devices, shards, 1)).T
+        workers.close()
+        workers.join()
+        print("CPU seconds until the last answer:", run.count_cpu_seconds_since(start_cpu_seconds))
         summary, status = run.wait_for_fleet(), run.client.get_status()
     lag_seconds = max(server.figures.max_event_loop_lag_seconds for server in status.servers)
     print("connected devices:", format_stage(stage := summary["stages"][0]), stage["refusal_counts"])

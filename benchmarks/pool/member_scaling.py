@@ -8,6 +8,7 @@ The bytes are those of the whole loopback interface, so they need a network name
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import time
@@ -46,8 +47,10 @@ def measure_idle_pool(arguments: argparse.Namespace) -> dict[str, object]:
             pool.start_server(index)
         pool.wait_until_ready(arguments.timeout_seconds)
         start_seconds, epoch = time.monotonic() - start_time, read_last_epoch(pool.servers[0].log_path)
-        time.sleep(_SETTLE_SECONDS)
         server_ids = [server.get_process().pid for server in pool.servers]
+        front_end_ids = [child.pid for key in server_ids for child in psutil.Process(key).children()]
+        start_cpu_seconds = count_cpu_seconds(server_ids + front_end_ids).sum()
+        time.sleep(_SETTLE_SECONDS)
         etcd_ids = [member.pid for member in etcd.members]
 
         def read_counters() -> np.ndarray:
@@ -63,6 +66,7 @@ def measure_idle_pool(arguments: argparse.Namespace) -> dict[str, object]:
         loopback_bytes, etcd_cores, etcd_bytes, *server_cores = np.array(differences) / seconds
         return {
             "start_seconds": round(start_seconds, 1),
+            "start_cpu_seconds": round(start_cpu_seconds),
             "epoch_count": epoch,
             "later_epoch_count": read_last_epoch(pool.servers[0].log_path) - epoch,
             "mean_server_cores": round(float(np.mean(server_cores)), 4),
@@ -95,6 +99,7 @@ def main() -> None:
     parser.add_argument("--timeout-seconds", type=float, default=150.0, help="until all servers serve")
     parser.set_defaults(servers=24, devices=60, rate=20.0, load_generator=True, etcd_cores=1)
     arguments = parser.parse_args()
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Otherwise each server starts a thread for every core.
     if not psutil.net_if_stats()["lo"].isup:  # As in a new namespace.
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     if arguments.joining_servers:

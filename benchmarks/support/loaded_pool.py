@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from splittune.emulation.pool.local_pool import SPLITTUNE_COMMAND, LocalPool
 from splittune.emulation.pool.processes import ProcessGroup, pin_to_cores
 from splittune.job.settings import JobDirectory
@@ -44,6 +46,19 @@ class LoadedPool:
 
     def wait_for_fleet(self) -> dict[str, Any]:
         return json.loads(self.fleet.communicate()[0])
+
+    def get_cpu_seconds(self) -> dict[str, float]:
+        """Return the totals of the servers, of their front ends, and of this process's finished children."""
+        servers = [psutil.Process(server.get_process().pid) for server in self.pool.servers]
+        children = [child for server in servers for child in server.children()]
+        return {
+            "servers": sum(sum(server.cpu_times()[:2]) for server in servers),
+            "front_ends": sum(sum(child.cpu_times()[:2]) for child in children),
+            "clients": sum(psutil.Process().cpu_times()[2:4]),
+        }
+
+    def count_cpu_seconds_since(self, start_seconds: dict[str, float]) -> dict[str, float]:
+        return {name: round(value - start_seconds[name], 1) for name, value in self.get_cpu_seconds().items()}
 
     def verify_promises(self) -> Report:
         return verify_run(self.directory, self.pool.job.path, client=self.client)

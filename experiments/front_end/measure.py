@@ -79,6 +79,8 @@ async def serve_in_child(arguments, settings, secrets, gateway):
         gateway=gateway,
         describe_job=None,
         complete_tree=None,
+        claim_credential=None,
+        assign_site=lambda caller: caller,
         is_near_capacity=lambda: arguments.near_capacity,
         statistics=statistics,
     )

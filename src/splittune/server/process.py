@@ -52,7 +52,7 @@ _logger = logging.getLogger(__name__)
 _SWITCH_INTERVAL_SECONDS = 0.0005
 # A collection on one member delays the whole pool. A round has fewer objects than the first threshold and
 # frees them by reference counting, so only garbage or growth starts one (journal/0205).
-_GC_THRESHOLDS = (30_000, 1, 1)
+_GC_THRESHOLDS = (100_000, 1, 1)
 _GC_OBJECTS_PER_TILE = 100  # Raises the first threshold for a model with thousands of tiles.
 _GC_CHECK_INTERVAL_SECONDS = 10.0
 _EXIT_TIMEOUT_SECONDS = 30.0
@@ -177,6 +177,7 @@ async def _open_backend(services: Services, config: ServerConfig) -> AsyncIterat
             gateway=services.steps,
             describe_job=device_api.describe_job,
             complete_tree=device_api.complete_tree,
+            claim_credential=EnrollmentApi(services).claim_credential,
             assign_site=services.steps.assign_site,
             is_near_capacity=services.steps.is_near_capacity,
             statistics=services.statistics,
@@ -188,7 +189,6 @@ async def _open_backend(services: Services, config: ServerConfig) -> AsyncIterat
 def _build_application(services: Services, device_api: DeviceApi) -> web.Application:
     application = web.Application()
     application.add_routes(device_api.build_routes())
-    application.add_routes(EnrollmentApi(services).build_routes())
     application.add_routes(OperatorApi(services).build_routes())
     application.add_routes([*build_dashboard_routes(), build_metrics_route(services)])
     application.add_routes(BackupApi(services).build_routes())

@@ -5,7 +5,6 @@ import hashlib
 import time
 from datetime import UTC, datetime
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from splittune.common.credentials import Role
@@ -45,15 +44,7 @@ from splittune.server.interface import (
     build_rejection,
     build_replacement_rejection,
 )
-from splittune.server.replies import (
-    MAX_ENROLLMENT_BODY_BYTES,
-    REQUEST_ERRORS,
-    authenticate_request,
-    convert_error,
-    decode_message,
-    encode_response,
-    read_body,
-)
+from splittune.server.replies import decode_message
 from splittune.server.services import Services
 
 _BATCH_INTERVAL_SECONDS = 0.2  # Of this server's reads of etcd, and of its commands.
@@ -92,28 +83,17 @@ class EnrollmentApi:
         self._current_ledger = SharedCall(services.member.wait_until_current, _BATCH_INTERVAL_SECONDS)
         self._commit = SharedCall(self._commit_claims, _BATCH_INTERVAL_SECONDS)
 
-    def build_routes(self) -> list[web.RouteDef]:
-        return [web.post(path, self._handle_request) for path in ("/v1/enroll", "/v1/renew")]
-
-    async def _handle_request(self, request: web.Request) -> web.Response:
-        signer = self._services.secrets.signer
-        try:
-            is_renewal = request.path == "/v1/renew"
-            identity = authenticate_request(request, signer, Role.DEVICE if is_renewal else Role.ENROLLMENT)
-            body = await read_body(request, MAX_ENROLLMENT_BODY_BYTES)
-            if is_renewal:
-                caller, secret = build_caller(identity), decode_message(body, RenewRequest).secret
-            else:
-                message = decode_message(body, EnrollRequest)
-                device_id, secret = parse_name("serial_number", message.serial_number), message.secret
-                caller = build_caller(Identity(role=Role.DEVICE, id=device_id, site=identity.site))
-            token_id = None if is_renewal else identity.id
-            claim = Claim(caller.device_key, _hash_secret(secret), token_id, caller.generation)
-            return encode_response(await self._grant_claim(caller, claim))
-        except REQUEST_ERRORS as error:
-            reply = convert_error(error)
-            self._services.statistics.record_failure(reply, None)
-            return encode_response(reply)
+    async def claim_credential(self, identity: Identity, body: bytes) -> IssuedCredential:
+        """Answer the request of an authenticated device or enrollment token. Raises one of REQUEST_ERRORS."""
+        if identity.role is Role.DEVICE:
+            caller, secret, token_id = build_caller(identity), decode_message(body, RenewRequest).secret, None
+        else:
+            message = decode_message(body, EnrollRequest)
+            device_id, secret = parse_name("serial_number", message.serial_number), message.secret
+            caller = build_caller(Identity(role=Role.DEVICE, id=device_id, site=identity.site))
+            token_id = identity.id
+        claim = Claim(caller.device_key, _hash_secret(secret), token_id, caller.generation)
+        return await self._grant_claim(caller, claim)
 
     async def _grant_claim(self, caller: Caller, claim: Claim) -> IssuedCredential:
         await self._current_ledger.wait_for_call()

@@ -32,6 +32,33 @@ _HOP_BY_HOP_HEADERS = {b"connection", b"transfer-encoding", b"upgrade"}
 _REPLACED_REQUEST_HEADERS = {*_HOP_BY_HOP_HEADERS, b"content-length", b"expect", b"host", b"prefer"}
 
 
+class RequestLimiter:
+    """Bounds the number and the rate of one class of requests to the server."""
+
+    def __init__(self, max_request_count: int) -> None:
+        self.request_count = 0
+        self._max_request_count = max_request_count
+        self._next_start_time = 0.0
+
+    @contextlib.contextmanager
+    def count_request(self) -> Iterator[None]:
+        """Raises RequestError at the limit."""
+        if self.request_count >= self._max_request_count:
+            raise build_refusal(RefusalCause.OVERLOADED, _RETRY_SECONDS)
+        self.request_count += 1
+        try:
+            yield
+        finally:
+            self.request_count -= 1
+
+    async def wait_for_start(self) -> None:
+        """Each request has its own timer, so an event loop that runs in batches keeps the rate."""
+        now = asyncio.get_running_loop().time()
+        start_time = max(self._next_start_time, now)
+        self._next_start_time = start_time + _START_INTERVAL_SECONDS
+        await asyncio.sleep(start_time - now)
+
+
 class Forwarder:
     """Each class of clients has its own, so that none waits behind another."""
 
@@ -40,9 +67,7 @@ class Forwarder:
         self._api_address = api_address
         self._loop = asyncio.get_running_loop()
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._max_request_count = min(max_request_count, descriptor_count // _DESCRIPTORS_PER_REQUEST)
-        self._request_count = 0
-        self._next_start_time = 0.0
+        self._limiter = RequestLimiter(min(max_request_count, descriptor_count // _DESCRIPTORS_PER_REQUEST))
         self._chunk_lock = asyncio.Lock()
 
     async def forward_request(self, request: web.BaseRequest, body: bytes = b"") -> web.StreamResponse:
@@ -50,8 +75,8 @@ class Forwarder:
         parser = h11.Connection(h11.CLIENT)
         encoded_request = _encode_request(parser, request, body)
         with contextlib.ExitStack() as stack:
-            stack.enter_context(self._count_request())
-            await self._wait_for_start()
+            stack.enter_context(self._limiter.count_request())
+            await self._limiter.wait_for_start()
             if request.transport is None:
                 raise ConnectionResetError("the client closed the connection")
             try:
@@ -66,22 +91,6 @@ class Forwarder:
                 return await self._relay_response(parser, upstream, request, stack.close)
             except (h11.RemoteProtocolError, TimeoutError) as error:
                 raise ConnectionAbortedError("the server or the client did not finish") from error
-
-    @contextlib.contextmanager
-    def _count_request(self) -> Iterator[None]:
-        if self._request_count >= self._max_request_count:
-            raise build_refusal(RefusalCause.OVERLOADED, _RETRY_SECONDS)
-        self._request_count += 1
-        try:
-            yield
-        finally:
-            self._request_count -= 1
-
-    async def _wait_for_start(self) -> None:
-        """Each request has its own timer, so an event loop that runs in batches keeps the rate."""
-        start_time = max(self._next_start_time, self._loop.time())
-        self._next_start_time = start_time + _START_INTERVAL_SECONDS
-        await asyncio.sleep(start_time - self._loop.time())
 
     async def _relay_response(
         self,
@@ -116,7 +125,7 @@ class Forwarder:
                         received_bytes = 0
                         async with self._chunk_lock:
                             await asyncio.sleep(0)
-                    size_bytes = min(_CHUNK_SIZE_BYTES, _MAX_TOTAL_CHUNK_BYTES // self._request_count)
+                    size_bytes = min(_CHUNK_SIZE_BYTES, _MAX_TOTAL_CHUNK_BYTES // self._limiter.request_count)
                     parser.receive_data(await self._loop.sock_recv(upstream, size_bytes))
         release_upstream()  # So a client that does not read a small response keeps no other waiting.
         await write_chunks()

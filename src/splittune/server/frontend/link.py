@@ -14,11 +14,18 @@ from typing import Generic, TypeVar, cast
 
 import msgspec
 
-from splittune.common.signing import Ticket
+from splittune.common.signing import Identity, Ticket
 from splittune.inference.word_search import TokenTree
 from splittune.job.settings import JobSettings
 from splittune.protocol.completions import CacheMiss, Candidates, CompleteRequest
-from splittune.protocol.messages import Ack, JobDescription, Refusal, RefusalCause, Rejection
+from splittune.protocol.messages import (
+    Ack,
+    IssuedCredential,
+    JobDescription,
+    Refusal,
+    RefusalCause,
+    Rejection,
+)
 from splittune.server.interface import Caller, Permit, Receipt, RequestError, Upload, build_refusal
 
 TICK_INTERVAL_SECONDS = 0.1
@@ -56,6 +63,14 @@ class CompleteCall(msgspec.Struct, tag=8, array_like=True):
     last_ticket: Ticket | None
 
 
+class ClaimCall(msgspec.Struct, tag=9, array_like=True):
+    """An enrollment, or a renewal if identity is a device's."""
+
+    call_id: int
+    identity: Identity
+    body: bytes
+
+
 class FrontEndReport(msgspec.Struct, tag=3, array_like=True):
     """The response to a `Tick`."""
 
@@ -85,7 +100,9 @@ class Start(msgspec.Struct, tag=6, array_like=True):
     has_low_memory: bool = False  # See `ServerConfig`.
 
 
-Result = Permit | Ack | Receipt | JobDescription | Candidates | CacheMiss | Refusal | Rejection
+Result = (
+    Permit | Ack | Receipt | JobDescription | IssuedCredential | Candidates | CacheMiss | Refusal | Rejection
+)
 
 
 class CallResponse(msgspec.Struct, tag=7, array_like=True):
@@ -93,7 +110,7 @@ class CallResponse(msgspec.Struct, tag=7, array_like=True):
     result: Result
 
 
-Call = BeginCall | SubmitCall | DescribeCall | CompleteCall
+Call = BeginCall | SubmitCall | DescribeCall | CompleteCall | ClaimCall
 FrontEndMessage = Call | FrontEndReport | Failure
 ServerMessage = Start | CallResponse | Tick
 
@@ -192,6 +209,11 @@ class RemoteGateway:
     async def describe_job(self, caller: Caller) -> JobDescription:
         result = await self._send_call(DescribeCall(next(self._call_ids), caller))
         assert isinstance(result, JobDescription)
+        return result
+
+    async def claim_credential(self, identity: Identity, body: bytes) -> IssuedCredential:
+        result = await self._send_call(ClaimCall(next(self._call_ids), identity, body))
+        assert isinstance(result, IssuedCredential)
         return result
 
     async def complete_tree(

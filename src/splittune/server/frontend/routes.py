@@ -1,4 +1,4 @@
-"""Answers `begin`, `submit`, `job` and completions through the gateway, and forwards every other request."""
+"""Answers steps, `job`, completions and enrollments through the gateway, and forwards every other request."""
 
 import asyncio
 from collections import OrderedDict
@@ -26,7 +26,7 @@ from splittune.protocol.messages import (
 from splittune.protocol.operator import OPERATOR_PREFIX
 from splittune.server.admission.rate_limits import TokenBucket
 from splittune.server.frontend.completions import CompletionRequests
-from splittune.server.frontend.forwarding import Forwarder
+from splittune.server.frontend.forwarding import Forwarder, RequestLimiter
 from splittune.server.frontend.heartbeats import HeartbeatSchedule, can_receive_heartbeats, prefers_heartbeats
 from splittune.server.frontend.link import Failure, RemoteGateway
 from splittune.server.frontend.repeated_requests import RepeatedRequests, RepeatingConnection, Route
@@ -95,7 +95,7 @@ class Router:
         self._device_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._operator_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
         self._monitor_forwarder = Forwarder(api_address, _MAX_FORWARDED_REQUEST_COUNT)
-        self._enrollment_forwarder = Forwarder(api_address, _MAX_ENROLLMENT_COUNT)
+        self._claim_limiter = RequestLimiter(_MAX_ENROLLMENT_COUNT)
         self._anonymous_forwarder = Forwarder(api_address, _MAX_ANONYMOUS_REQUEST_COUNT)
         self._record_authentication = record_authentication
         self._loop = asyncio.get_running_loop()
@@ -119,8 +119,8 @@ class Router:
     async def handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         self.request_count += 1
         try:
-            if request.path == "/v1/enroll":
-                return await self._forward_enrollment(request)
+            if (request.method, request.path) == ("POST", "/v1/enroll"):
+                return await self._handle_enrollment(request)
             if request.path.startswith("/v1/") and not request.path.startswith(OPERATOR_PREFIX):
                 return await self._handle_device_request(request)
             return await self._handle_other_request(request)
@@ -196,22 +196,28 @@ class Router:
                 return encode_response(reply)
             case "POST", path:
                 body = await self._read_body(request, caller, _MAX_SMALL_BODY_BYTES)
-                forwarder = self._enrollment_forwarder if path == "/v1/renew" else self._device_forwarder
-                return await forwarder.forward_request(request, body)
+                if path == "/v1/renew":
+                    return await self._claim_credential(identity, body)
+                return await self._device_forwarder.forward_request(request, body)
             case "GET" | "HEAD", "/v1/job":
                 self._start_heartbeats(request)
                 return encode_response(await self._gateway.describe_job(caller))
             case _:
                 return await self._forward_download(request, caller.device_key)
 
-    async def _forward_enrollment(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def _handle_enrollment(self, request: web.BaseRequest) -> web.Response:
         try:
-            self._authenticate_request(request, Role.ENROLLMENT)
+            identity = self._authenticate_request(request, Role.ENROLLMENT)
             async with asyncio.timeout(self._command_timeout_seconds):
                 body = await read_body(request, MAX_ENROLLMENT_BODY_BYTES)
-            return await self._enrollment_forwarder.forward_request(request, body)
+            return await self._claim_credential(identity, body)
         except (RequestError, TimeoutError) as error:
-            return encode_response(convert_error(error))
+            return encode_response(self._record_failure(error, None, request.path))
+
+    async def _claim_credential(self, identity: Identity, body: bytes) -> web.Response:
+        with self._claim_limiter.count_request():
+            await self._claim_limiter.wait_for_start()
+            return encode_response(await self._gateway.claim_credential(identity, body))
 
     async def _forward_download(self, request: web.BaseRequest, device_key: int) -> web.StreamResponse:
         downloads = self._downloads.setdefault(device_key, [])

@@ -14,12 +14,14 @@ import msgspec
 import psutil
 
 from splittune.common.errors import InvalidInputError, SplittuneError
+from splittune.common.signing import Identity
 from splittune.protocol.messages import JobDescription
 from splittune.replication.adapters.transport.sockets import parse_address
 from splittune.server.frontend.link import (
     TICK_INTERVAL_SECONDS,
     BeginCall,
     CallResponse,
+    ClaimCall,
     CompleteCall,
     DescribeCall,
     Failure,
@@ -44,7 +46,8 @@ _MAX_FAILED_START_COUNT = 5  # In a row. Fewer can result from kills, as by the 
 _EXIT_TIMEOUT_SECONDS = 1.0
 _LINK_BUFFER_BYTES = 2 << 20  # Lets one system call send a batch of uploads.
 # Huge pages for `malloc`: each request touches its connection's buffers, which miss the TLB (journal/0381).
-_FRONT_END_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+# NumPy would start a spinning thread for each core.
+_FRONT_END_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1", "OPENBLAS_NUM_THREADS": "1"}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -55,6 +58,7 @@ class Backend:
     gateway: StepGateway
     describe_job: Callable[[Caller], Awaitable[JobDescription]]
     complete_tree: Callable[[CompleteCall], Awaitable[Result]]
+    claim_credential: Callable[[Identity, bytes], Awaitable[Result]]
     assign_site: Callable[[Caller], Caller]
     is_near_capacity: Callable[[], bool]
     statistics: ServerStatistics
@@ -176,6 +180,8 @@ class FrontEndSupervisor:
                 result = backend.describe_job(message.caller)
             case CompleteCall():
                 result = backend.complete_tree(message)
+            case ClaimCall():
+                result = backend.claim_credential(message.identity, message.body)
         call = asyncio.create_task(_handle_call(link, message.call_id, result))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)

@@ -19,6 +19,7 @@ METRIC_NAMES = {
 }
 _BUCKETS_PER_OCTAVE = 8
 _BUCKET_COUNT = 512
+_MAX_COUNTED_SPARSITY = 8  # Possible keys for each actual one, up to which a dense array counts them.
 _MIN_EXPONENT = -20  # Values up to about 1e-6 count as zero.
 _MIN_INDEX = _MIN_EXPONENT * _BUCKETS_PER_OCTAVE
 _UPPER_BOUNDS = np.append(
@@ -125,10 +126,15 @@ def _combine_entries(
     row_indexes: _Integers,
     row_entries: npt.NDArray[np.void],
 ) -> StepHistograms:
-    key_counts = np.bincount(keys, counts)  # Several times faster than sorting the keys.
-    unique_keys = np.flatnonzero(key_counts > 0)
+    if len(keys) * _MAX_COUNTED_SPARSITY < len(sites) * len(METRIC_NAMES) * _BUCKET_COUNT:
+        unique_keys, key_indexes = np.unique(keys, return_inverse=True)
+        key_counts = np.bincount(key_indexes, counts)
+    else:  # With many keys, this is several times faster than sorting them.
+        key_counts = np.bincount(keys, counts)
+        unique_keys = np.flatnonzero(key_counts > 0)
+        key_counts = key_counts[unique_keys]
     cells = np.empty(len(unique_keys), _CELL_DTYPE)
-    cells["key"], cells["count"] = unique_keys, key_counts[unique_keys]
+    cells["key"], cells["count"] = unique_keys, key_counts
     rows = np.zeros(len(sites) * len(METRIC_NAMES), _ROW_DTYPE)
     np.add.at(rows["total"], row_indexes, row_entries["total"])
     np.maximum.at(rows["maximum"], row_indexes, row_entries["maximum"])

@@ -1,10 +1,10 @@
 """Addresses, connection attempts and TCP options."""
 
+import _thread
 import asyncio
 import contextlib
 import itertools
 import socket
-import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TypeVar
@@ -58,7 +58,8 @@ async def run_in_thread(function: Callable[[], _Result]) -> _Result:
         except Exception as error:
             result.set_exception(error)
 
-    threading.Thread(target=run_function, name="peer-handshake", daemon=True).start()
+    # `Thread.start` would block the event loop until the scheduler has run the new thread (journal/2060).
+    _thread.start_new_thread(run_function, ())
     return await asyncio.wrap_future(result)
 
 
