@@ -8,6 +8,7 @@ from splittune.engine.kernels.codegen.elements import ElementType
 from splittune.engine.kernels.codegen.matrices import ABSENT_MATRIX, Arena, Matrix, round_up, view_array
 from splittune.engine.kernels.products import dispatch
 from splittune.engine.kernels.products.layouts import (
+    ABSENT_PASS,
     PANEL_WIDTH,
     PassOperands,
     get_row_capacity,
@@ -35,8 +36,8 @@ def multiply_matrices(inputs, weights, centers=0, factors=1, input_type=ElementT
 
     _pack_weights(view_array(weights), True, view_array(calibration), packed, ElementType.INT16, workspace)
     _round_rows(view_array(inputs), center_rows, view_array(calibration[1:2]), rows, workspace)
-    plus, absent = PassOperands(rows, ABSENT_MATRIX, view_array(outputs)), PassOperands(*[ABSENT_MATRIX] * 3)
-    _multiply_passes(packed, 0, plus, absent, (0, plus.outputs.column_count))
+    plus = PassOperands(rows, ABSENT_MATRIX, view_array(outputs), ABSENT_MATRIX)
+    _multiply_passes(packed, 0, plus, ABSENT_PASS, (0, plus.outputs.column_count))
     return outputs
 
 

@@ -13,6 +13,7 @@ from splittune.engine.kernels.products.integer_products import (
     multiply_passes,
 )
 from splittune.engine.kernels.products.layouts import (
+    ABSENT_PASS,
     PANEL_WIDTH,
     PassOperands,
     get_packed_size,
@@ -28,7 +29,7 @@ _pack_weights, _quantize_rows, _multiply_passes = map(
 )
 
 
-@pytest.mark.parametrize("group_count", [1, 2, 3, 8])
+@pytest.mark.parametrize("group_count", range(1, 9))
 def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_magnitude(group_count):
     identity, arenas = np.eye(PANEL_WIDTH, dtype=np.float32), [Arena(), Arena(), Arena()]
     values, depth = np.tile(np.concatenate([identity, -identity]), group_count), group_count * PANEL_WIDTH
@@ -41,10 +42,8 @@ def test_product_of_rows_does_not_saturate_if_all_rotated_values_have_the_same_m
     _pack_weights(view_array(values), True, ABSENT_MATRIX, weights, BYTE_TYPE, workspace)
     _quantize_rows(view_array(values), inputs, True, workspace)
 
-    operands = PassOperands(inputs, ABSENT_MATRIX, view_array(outputs))
-    _multiply_passes(
-        weights, 0, operands, PassOperands(*[ABSENT_MATRIX] * 3), (0, operands.outputs.column_count)
-    )
+    operands = PassOperands(inputs, ABSENT_MATRIX, view_array(outputs), ABSENT_MATRIX)
+    _multiply_passes(weights, 0, operands, ABSENT_PASS, (0, operands.outputs.column_count))
 
     np.testing.assert_allclose(outputs, values @ values.T, atol=0.01 * group_count)
 

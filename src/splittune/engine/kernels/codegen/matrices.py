@@ -178,6 +178,14 @@ def copy_matrix(source: Matrix, target: Matrix) -> None:
 
 
 @compile_kernel
+def stream_rows(source: Matrix, target: Matrix) -> None:
+    """Copy padded float32 rows past the caches; see `memory.store_nontemporal`."""
+    for row in range(source.row_count):
+        for column in range(0, source.column_count, LANE_COUNT):
+            memory.store_nontemporal(get_address(target, row, column), load_vector(source, row, column))
+
+
+@compile_kernel
 def combine_rows(source: Matrix, terms: Matrix, sign: float, target: Matrix) -> None:
     """Set target, in float32 or bfloat16, to source plus sign times the optional terms."""
     for row in range(source.row_count):

@@ -18,6 +18,7 @@ from numba.extending import lower_cast, models, register_model
 
 from splittune.engine.kernels.codegen.compilation import (
     HAS_AVX512,
+    TARGET_FEATURES,
     Intrinsic,
     compile_inline,
     define_intrinsic,
@@ -160,6 +161,16 @@ def compute_magnitude(builder: Any, value: Vector) -> Vector:
 def select_maximum(builder: Any, left: Vector, right: Vector) -> Vector:
     """Return the larger value of each lane, or left if either is NaN."""
     return select_less(builder, left, right, right, left)
+
+
+@define_intrinsic(VECTOR(VECTOR, VECTOR))
+def select_larger_magnitude(builder: Any, left: Vector, right: Vector) -> Vector:
+    """Return the larger magnitude of each lane. The result is unspecified if either is NaN."""
+    if "+avx512dq" in TARGET_FEATURES:
+        return emit_assembly(
+            builder, "vrangeps $$11, $2, $1, $0", "=v,v,v", FLOATS, left, right, has_side_effect=False
+        )
+    return select_maximum(builder, compute_magnitude(builder, left), compute_magnitude(builder, right))
 
 
 def emit_lane_mask(builder: Any, lane_count: Any, total_count: int) -> Any:

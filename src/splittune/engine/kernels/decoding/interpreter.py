@@ -121,7 +121,7 @@ def run_instructions(
             dispatch.round_rows(first, second, third, fourth, code.workspace)
         elif opcode == Opcode.ADD_PACKED_PRODUCT:
             if count:
-                operands, columns = PassOperands(first, third, third), (0, third.column_count)
+                operands, columns = PassOperands(first, third, third, ABSENT_MATRIX), (0, third.column_count)
                 dispatch.multiply_passes(second.address, 0, operands, ABSENT_PASS, columns)
         elif opcode == Opcode.STORE_KEYS:
             attention.store_keys(first, second, third, fourth, forest)

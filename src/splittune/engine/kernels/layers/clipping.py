@@ -18,6 +18,7 @@ from splittune.engine.kernels.codegen.matrices import (
     compute_squared_norm,
     get_address,
     load_wide,
+    prefetch_wide,
     slice_rows,
     store_vector,
 )
@@ -41,6 +42,7 @@ def _compute_size(segment: Matrix, row_weights: Matrix) -> float:
         total, column_squares = broadcast_wide(0.0), broadcast_wide(0.0)
         for row in range(segment.row_count):
             value = load_wide(segment, row, column)
+            prefetch_wide(segment, row, column + WIDE_LANE_COUNT)
             if row_weights.address:
                 value = value * memory.load_scalar(get_address(row_weights, row, 0))
             total += value

@@ -9,7 +9,6 @@ from splittune.engine.kernels.codegen.matrices import (
     ABSENT_MATRIX,
     Matrix,
     get_address,
-    load_vector,
     load_wide,
     load_wide_converted,
     prefetch_wide,
@@ -18,9 +17,8 @@ from splittune.engine.kernels.codegen.matrices import (
     store_converted,
     store_vector,
 )
-from splittune.engine.kernels.codegen.memory import load_scalar, store_nontemporal
+from splittune.engine.kernels.codegen.memory import load_scalar
 from splittune.engine.kernels.codegen.vectors import (
-    LANE_COUNT,
     WIDE_LANE_COUNT,
     Vector,
     broadcast_wide,
@@ -50,14 +48,6 @@ _TAIL_SERIES = tuple(
 _TAIL_DERIVATIVE_SERIES = tuple((-16 * np.polyder(_TAIL_SERIES)).tolist())
 _MAX_TAIL_ARGUMENT = 9.0  # Keeps products of the tail normal.
 _MIN_ROW_FACTOR = 1e-10  # Keeps a row of zeros finite.
-
-
-@compile_kernel
-def stream_rows(source: Matrix, target: Matrix) -> None:
-    """Copy padded float32 rows past the caches; see `store_nontemporal`."""
-    for row in range(source.row_count):
-        for column in range(0, source.column_count, LANE_COUNT):
-            store_nontemporal(get_address(target, row, column), load_vector(source, row, column))
 
 
 @compile_kernel
@@ -179,7 +169,10 @@ def _activate_rows(inputs: Matrix, outputs: Matrix, derivatives: Matrix, code: i
             prefetch_wide(inputs, row + 1, column)
             value, derivative = _evaluate_activation(code, load_wide(inputs, row, column))
             if is_gated:
+                prefetch_wide(inputs, row + 1, width + column)
+                prefetch_wide(outputs, row + 1, column)
                 if derivatives.address:
+                    prefetch_wide_converted(derivatives, row + 1, width + column)
                     store_converted(derivatives, row, width + column, value)
                 factor = load_wide(inputs, row, width + column)
                 value, derivative = value * factor, derivative * factor
@@ -213,5 +206,7 @@ def backpropagate_activation(derivatives: Matrix, output_gradients: Matrix, inpu
             for column in range(0, width, WIDE_LANE_COUNT):
                 prefetch_wide_converted(factors, row + 2, column)
                 prefetch_wide(output_gradients, row + 1, column)
+                if targets.address != output_gradients.address:
+                    prefetch_wide(targets, row + 1, column)
                 product = load_wide(output_gradients, row, column) * load_wide_converted(factors, row, column)
                 store_vector(targets, row, column, product)

@@ -135,7 +135,7 @@ def multiply_passes(
 
     The backward pass has no difference. Rows of bias and outputs are padded to whole panels. An integer
     product computes only the range columns, which starts at a panel, and skips plus if the address of its
-    inputs is 0. A float32 product needs the whole range.
+    inputs is 0. A float32 product needs the whole range, and copies no outputs.
     """
     if has_integer_codes(plus.inputs.element_type):
         integer_products.multiply_passes(weights, bias, plus, difference, columns)
@@ -143,6 +143,8 @@ def multiply_passes(
     float_products.multiply_packed(plus.inputs, weights, bias, plus.addend, plus.outputs)
     if difference.inputs.address:
         float_products.multiply_packed(difference.inputs, weights, 0, difference.addend, difference.outputs)
+        if difference.plus_outputs.address:
+            add_rows(difference.plus_outputs, difference.outputs)
 
 
 @compile_kernel

@@ -33,7 +33,7 @@ from splittune.engine.kernels.codegen.groups import (
     store_group,
     subtract_groups,
 )
-from splittune.engine.kernels.codegen.matrices import Matrix, get_address, prefetch_wide
+from splittune.engine.kernels.codegen.matrices import Matrix, get_address
 from splittune.engine.kernels.codegen.vectors import (
     FLOATS,
     INTEGERS,
@@ -43,10 +43,10 @@ from splittune.engine.kernels.codegen.vectors import (
     VECTOR_BYTES,
     Vector,
     broadcast_scalar,
-    compute_magnitude,
     compute_square_root,
     emit_shuffle,
     multiply_add,
+    select_larger_magnitude,
     select_maximum,
 )
 from splittune.engine.kernels.products.integer_microkernel import (
@@ -150,15 +150,14 @@ def _stage_span(block: _Operands, row: int, span: int, staging: int) -> tuple[Ve
         if subtrahend.address:
             group = subtract_groups(group, load_group(subtrahend, row, column))
         group = multiply_groups(group, load_group(factors, 0, column))
-        prefetch_wide(source, row + 2, column)
         for offset in (0, VECTOR_BYTES):
             memory.prefetch_line(target.address + row * target.row_stride + 2 * column + offset)
         store_group(staging + VECTOR_BYTES + column * FLOAT32_BYTES, group)
         first, second, third, fourth = group
         low_squares = multiply_add(first, first, second * second)
         squares += multiply_add(third, third, multiply_add(fourth, fourth, low_squares))
-        low_magnitudes = select_maximum(compute_magnitude(first), compute_magnitude(second))
-        high_magnitudes = select_maximum(compute_magnitude(third), compute_magnitude(fourth))
+        low_magnitudes = select_larger_magnitude(first, second)
+        high_magnitudes = select_larger_magnitude(third, fourth)
         magnitudes = select_maximum(magnitudes, select_maximum(low_magnitudes, high_magnitudes))
     return squares, magnitudes
 

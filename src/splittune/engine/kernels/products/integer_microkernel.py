@@ -474,18 +474,18 @@ def build_integer_microkernel(shape: BlockShape) -> Intrinsic:
         right: (address of the block's first column in an integer panel, that of its first span's initial
             totals, words in a span).
         terms: the address of one row, or 0. If is_left_panel, it is multiplied by each row's own term.
+        prefetched_rows: follows output, and is like it. Unless is_left_panel, the block prefetches both.
     """
-
     assert sum(shape.run_lengths) == PAIR_PERIOD if HAS_SEPARATE_ADDERS else max(shape.run_lengths) == 1
 
     @define_intrinsic(
-        void(int64, UniTuple(int64, 3), UniTuple(int64, 3), int64, int64, STRIDED, STRIDED, STRIDED)
+        void(int64, UniTuple(int64, 3), UniTuple(int64, 3), int64, int64, STRIDED, STRIDED, STRIDED, STRIDED)
     )
     def multiply_block(builder: Any, *arguments: Any) -> None:
-        word_count, left, right, terms, bias, addend, output, prefetch = arguments
+        word_count, left, right, terms, bias, addend, output, prefetched_rows, prefetch = arguments
         panel, span_totals, span_length = cgutils.unpack_tuple(builder, right)
         has_addend = cgutils.is_not_null(builder, builder.extract_value(addend, 0))
-        results = [output] if shape.is_left_panel else [output, builder.select(has_addend, addend, output)]
+        results = [output] if shape.is_left_panel else [output, prefetched_rows]
         block = _Block(builder, shape, left, panel, results, prefetch)
         block.emit_products(word_count, span_length, span_totals)
         constants = block.emit_constants(terms, bias)

@@ -17,13 +17,19 @@ from splittune.engine.kernels.codegen.elements import (
     has_short_codes,
 )
 from splittune.engine.kernels.codegen.matrices import (
+    ABSENT_MATRIX,
     Matrix,
     get_address,
     round_up,
     slice_columns,
     slice_rows,
 )
-from splittune.engine.kernels.codegen.memory import reserve_stack_bytes
+from splittune.engine.kernels.codegen.memory import (
+    load_full_vector,
+    reserve_stack_bytes,
+    store_full_vector,
+    store_nontemporal,
+)
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.integer_microkernel import (
     BYTE_SPAN_LENGTH,
@@ -107,20 +113,44 @@ def _prepare_columns(
     return panel, workspace, BYTE_SPAN_LENGTH
 
 
+@compile_inline
+def _get_block(matrix: Matrix, row: int, offset: int) -> tuple[int, int]:
+    """Return an operand of the microkernel, given an optional matrix and an offset in bytes."""
+    return matrix.address + row * matrix.row_stride + offset if matrix.address else 0, matrix.row_stride
+
+
+@compile_inline
+def _share_block(outputs: tuple[int, int], shared: tuple[int, int], row_count: int, is_plus: bool) -> None:
+    """Apply `PassOperands.plus_outputs` to one block. The next block's products hide the memory's latency."""
+    for row in range(row_count):
+        for offset in range(0, WEIGHT_PANEL_WIDTH * WORD_BYTES, VECTOR_BYTES):
+            address, shared_address = (
+                outputs[0] + row * outputs[1] + offset,
+                shared[0] + row * shared[1] + offset,
+            )
+            if is_plus:
+                store_nontemporal(shared_address, load_full_vector(address))
+            else:
+                store_full_vector(address, load_full_vector(address) + load_full_vector(shared_address))
+
+
 @compile_kernel
 def _multiply_panel(
     operands: PassOperands,
     depth_start: int,
     panel: int,
     bias: int,
-    has_terms: bool,
+    is_plus: bool,
     prefetch: tuple[int, int],
 ) -> None:
     """Compute 64 columns of outputs over one depth block. bias is optional.
 
     prefetch is the address and the size of memory that the blocks together prefetch, at an even rate.
     """
-    inputs, addend, outputs = operands
+    inputs, addend, outputs, plus_outputs = operands
+    prefetched = (
+        plus_outputs if plus_outputs.address and not is_plus else addend if addend.address else outputs
+    )
     depth = round_up(min(DEPTH_BLOCK_SIZE, inputs.column_count - depth_start), PANEL_WIDTH)
     word_count, is_int16 = count_words(depth, inputs.element_type), has_short_codes(inputs.element_type)
     left, scales = get_address(inputs, 0, depth_start), get_scale_address(inputs, 0, depth_start)
@@ -137,17 +167,16 @@ def _multiply_panel(
         )
         row = 0
         for index in range(block_count):
+            block = outputs.address + row * outputs.row_stride + offset, outputs.row_stride
             arguments = (
                 word_count,
                 (left + row * inputs.row_stride, scales + row * inputs.row_stride, inputs.row_stride),
                 right,
-                panel + TERMS_ROW * panel_stride if has_terms else 0,
+                panel + TERMS_ROW * panel_stride if is_plus else 0,
                 bias + offset if bias else 0,
-                (
-                    addend.address + row * addend.row_stride + offset if addend.address else 0,
-                    addend.row_stride,
-                ),
-                (outputs.address + row * outputs.row_stride + offset, outputs.row_stride),
+                _get_block(addend, row, offset),
+                block,
+                _get_block(prefetched, row, offset),
                 (prefetch_address, prefetch_stride),
             )
             is_full = index < full_count
@@ -159,6 +188,10 @@ def _multiply_panel(
                 _multiply_byte_block(*arguments)
             else:
                 _multiply_short_byte_block(*arguments)
+            if plus_outputs.address:
+                _share_block(
+                    block, _get_block(plus_outputs, row, offset), _BLOCK_HEIGHT - 1 + is_full, is_plus
+                )
             row += _BLOCK_HEIGHT - 1 + is_full
             prefetch_address += word_count * prefetch_stride
         panel += count_panel_rows(depth, inputs.element_type) * panel_stride
@@ -178,11 +211,15 @@ def _multiply_depth_block(
     block_depth = min(DEPTH_BLOCK_SIZE, plus.inputs.column_count - depth_start)
     prefetch_bytes = get_weights_size(block_depth, PANEL_WIDTH, plus.inputs.element_type) // len(indexes)
     for index in indexes:
-        inputs, addend, outputs = passes[index]
+        inputs, addend, outputs, plus_outputs = passes[index]
         addend = outputs if depth_start else addend
         addend = slice_columns(addend, column, PANEL_WIDTH) if addend.address else addend
+        is_shared = plus_outputs.address and depth_start + block_depth == inputs.column_count
+        plus_outputs = slice_columns(plus_outputs, column, PANEL_WIDTH) if is_shared else ABSENT_MATRIX
+        if index and not addend.address:  # The microkernel then adds them, with fewer instructions.
+            addend, plus_outputs = plus_outputs, ABSENT_MATRIX
         _multiply_panel(
-            PassOperands(inputs, addend, slice_columns(outputs, column, PANEL_WIDTH)),
+            PassOperands(inputs, addend, slice_columns(outputs, column, PANEL_WIDTH), plus_outputs),
             depth_start,
             panel,
             bias + column * FLOAT32_BYTES if bias and depth_start == index == 0 else 0,
@@ -259,6 +296,7 @@ def accumulate_gradient(operands: npt.NDArray[np.int64], total: Matrix, is_initi
                         0,
                         (address if is_initialized or index else 0, strip.row_stride),
                         (address, strip.row_stride),
+                        (0, 0),
                         (prefetch, prefetch_stride),
                     )
                     if row % PANEL_WIDTH < PANEL_WIDTH - _GRADIENT_BLOCK_HEIGHT:

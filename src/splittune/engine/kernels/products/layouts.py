@@ -43,9 +43,11 @@ class PassOperands(NamedTuple):
     inputs: Matrix
     addend: Matrix  # Optional.
     outputs: Matrix
+    # Optional. The plus pass streams a copy of its outputs there. The difference adds it to its outputs last.
+    plus_outputs: Matrix
 
 
-ABSENT_PASS = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
+ABSENT_PASS = PassOperands(ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX, ABSENT_MATRIX)
 
 
 @compile_inline

@@ -20,25 +20,24 @@ class AdapterTrace(Trace):
         for factor_name in (down_name, up_name):
             self.first_stage_indexes[factor_name] = len(self._stages) - 1
         frozen, down, up = (weights.forward_matrices[key] for key in (frozen_name, down_name, up_name))
-        plus, difference = self._emit_forward_rounding(frozen_name, inputs)
+        rounded = self._emit_forward_rounding(frozen_name, inputs)
         gathered = self._emit_gathering(frozen_name, inputs.plus)
         input_norms = self._emit_input_norms(name, inputs.plus)
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
 
         reduced, outputs = create_value(down.width), create_value(frozen.width)
-        operands = plus, ABSENT, reduced.plus, difference, ABSENT, reduced.minus
+        operands = self._list_pass_operands(rounded, reduced, is_completed=True)
         self._emit_instruction(Opcode.MULTIPLY, down, ABSENT, *operands, gathered)
         bias, calibration = weights.get_vector(f"{name}.bias"), weights.calibration.get_rows(frozen_name)
-        operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
+        operands = self._list_pass_operands(rounded, outputs, is_completed=False)
         self._emit_instruction(Opcode.MULTIPLY, frozen, bias, *operands, gathered, calibration)
         outputs.product = self._stages[-1][-1]
-        self._emit_instruction(Opcode.ADD, *reduced.passes)
-        reduced_plus, reduced_difference = self._emit_forward_rounding(up_name, reduced)
+        rounded = self._emit_forward_rounding(up_name, reduced)
         gathered = self._emit_gathering(up_name, reduced.plus)
         saved_reduced = self._emit_saved_inputs(reduced.plus, input_norms, Opcode.PACK_GRADIENTS)
-        operands = reduced_plus, outputs.plus, outputs.plus, reduced_difference, outputs.minus, outputs.minus
+        is_completed = not name.endswith("_output")
+        operands = self._list_pass_operands(rounded, outputs, is_completed=is_completed, is_added=True)
         self._emit_instruction(Opcode.MULTIPLY, up, ABSENT, *operands, gathered)
-        self._complete_minus_outputs(name, outputs)
         self._stage_weight_count += inputs.plus.width * frozen.width
 
         def emit_backward() -> None:

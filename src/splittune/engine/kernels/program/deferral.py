@@ -13,9 +13,9 @@ from splittune.engine.kernels.program.instructions import ABSENT, Instruction, O
 from splittune.engine.kernels.program.interpreter import Opcode, Region
 
 # The index of the operand that each of these writes. The cheap ones read only their first operand's rows.
-_SAVED_RESULTS = {Opcode.LOAD: 0, Opcode.MULTIPLY: 4, Opcode.ATTENTION: 3}
+_SAVED_RESULTS = {Opcode.LOAD: 0, Opcode.ATTENTION: 3}
 _RECOMPUTED_RESULTS = {Opcode.NORM: 3, Opcode.ACTIVATION: 1}
-_DIFFERENCE = slice(5, 8)  # Among the operands of Opcode.MULTIPLY.
+_PLUS_COPY, _DIFFERENCE = 5, slice(6, 10)  # Among the operands of Opcode.MULTIPLY.
 
 
 class DeferredStages(NamedTuple):
@@ -28,8 +28,9 @@ def defer_minus_pass(stages: Sequence[Sequence[Instruction]]) -> DeferredStages:
     splitter = _Splitter()
     plus_stages = [splitter.split_stage(stage) for stage in stages]
     minus_stages = [stage for stage in splitter.minus_stages if stage]
-    saves = list(splitter.saves.values())
-    sizes = assign_memory([saves, *minus_stages], set(), Region.DEFERRED)
+    sizes = assign_memory(
+        [[Instruction(Opcode.SAVE, splitter.copies)], *minus_stages], set(), Region.DEFERRED
+    )
     for stage in plus_stages:
         stage[:] = [
             item for plus in stage for item in (plus, splitter.saves.get(id(plus))) if item is not None
@@ -49,6 +50,7 @@ class _Splitter:
     def __init__(self) -> None:
         self.minus_stages: list[list[Instruction]] = []
         self.saves: dict[int, Instruction] = {}  # By the id of the instruction that each follows.
+        self.copies: list[Operand] = []  # All that the plus pass saves.
         # Both give an operand's counterpart in minus_stages. That of the plus pass is created on demand.
         self._minus_operands: dict[Operand, Operand] = {}
         self._plus_operands: dict[Operand, Callable[[], Operand]] = {}
@@ -60,17 +62,11 @@ class _Splitter:
 
     def _split_instruction(self, instruction: Instruction) -> Instruction | None:
         opcode, operands = instruction.opcode, instruction.operands
+        if opcode == Opcode.MULTIPLY and operands[_DIFFERENCE]:  # Not one of the backward pass.
+            return self._split_product(operands)
         if opcode == Opcode.LOAD:
             self._emit_minus(opcode, _create_like(operands[0]), self._translate_operand(operands[1]))
-        elif self._minus_operands.keys().isdisjoint(operands):
-            pass
-        elif opcode == Opcode.MULTIPLY:
-            difference = list(map(self._translate_operand, operands[_DIFFERENCE]))
-            skipped_inputs = replace(ABSENT, width=operands[2].width, element_type=operands[2].element_type)
-            self._emit_minus(opcode, operands[0], ABSENT, skipped_inputs, ABSENT, difference[-1], *difference)
-            instruction = Instruction(opcode, list(operands))
-            instruction.operands[_DIFFERENCE] = [ABSENT] * len(difference)
-        else:
+        elif not self._minus_operands.keys().isdisjoint(operands):
             self._emit_minus(opcode, *map(self._translate_operand, operands))
             return None
         if (index := _SAVED_RESULTS.get(opcode)) is not None:
@@ -79,6 +75,22 @@ class _Splitter:
             recompute = partial(self._recompute, instruction, self._plus_operands[operands[0]], index)
             self._plus_operands[operands[index]] = cache(recompute)
         return instruction
+
+    def _split_product(self, operands: list[Operand]) -> Instruction:
+        """The product of the plus pass saves its outputs itself."""
+        plus, (weights, _, inputs, _, outputs, *_) = Instruction(Opcode.MULTIPLY, list(operands)), operands
+
+        def save_outputs() -> Operand:
+            plus.operands[_PLUS_COPY] = _create_like(outputs)
+            self.copies.append(plus.operands[_PLUS_COPY])
+            return self.copies[-1]
+
+        self._plus_operands[outputs] = cache(save_outputs)
+        difference = list(map(self._translate_operand, operands[_DIFFERENCE]))
+        skipped = replace(ABSENT, width=inputs.width, element_type=inputs.element_type), ABSENT, difference[2]
+        self._emit_minus(Opcode.MULTIPLY, weights, ABSENT, *skipped, ABSENT, *difference)
+        plus.operands[_DIFFERENCE] = [ABSENT] * len(difference)
+        return plus
 
     def _translate_operand(self, operand: Operand) -> Operand:
         if operand in self._plus_operands:
@@ -89,6 +101,7 @@ class _Splitter:
 
     def _save(self, producer: Instruction, operand: Operand) -> Operand:
         self.saves[id(producer)] = Instruction(Opcode.SAVE, [operand, copy := _create_like(operand)])
+        self.copies.append(copy)
         return copy
 
     def _recompute(self, producer: Instruction, get_inputs: Callable[[], Operand], index: int) -> Operand:

@@ -14,6 +14,7 @@ from splittune.engine.kernels.codegen.matrices import (
     clear_matrix,
     combine_rows,
     copy_matrix,
+    stream_rows,
 )
 from splittune.engine.kernels.codegen.memory import fence_stores
 from splittune.engine.kernels.layers import attention, clipping, head_norms, losses, rowwise, uploads
@@ -22,7 +23,7 @@ from splittune.engine.kernels.products.layouts import PassOperands, get_row_capa
 from splittune.engine.kernels.program import shared_products, unrounded_products
 
 _STRIP_HEIGHT = 16
-MAX_OPERAND_COUNT = 10
+MAX_OPERAND_COUNT = 12
 OPERAND_DTYPE = np.dtype(
     [
         (name, np.int64)
@@ -58,7 +59,7 @@ class Opcode(IntEnum):
     ATTENTION_BACKWARD = auto()  # cosines, sines, projections, context gradients, projection gradients
     CLIP = auto()  # gradients, [row weights]
     # These work on the whole microbatch.
-    # packed weights, [bias], inputs, [addend], outputs, [the last three for the difference],
+    # packed weights, [bias], the `PassOperands` of the plus pass, [those of the difference],
     # [a target of GATHER], [the calibration of a frozen matrix]
     MULTIPLY = auto()
     PACK_INPUTS = auto()  # source, packed, [bias gradient]
@@ -138,6 +139,16 @@ def _resolve_operand(operand: np.void, rows: _Rows) -> Matrix:
 
 
 @compile_inline
+def _resolve_pass(code: Code, index: int, start: int, rows: _Rows) -> PassOperands:
+    return PassOperands(
+        _resolve_operand(code.operands[index, start], rows),
+        _resolve_operand(code.operands[index, start + 1], rows),
+        _resolve_operand(code.operands[index, start + 2], rows),
+        _resolve_operand(code.operands[index, start + 3], rows),
+    )
+
+
+@compile_inline
 def _multiply_passes(
     code: Code,
     microbatch: Microbatch,
@@ -150,7 +161,8 @@ def _multiply_passes(
     if product.inputs.address and unrounded_products.count_rows(token_uploads):
         unrounded_products.multiply_rows(microbatch.weights, product, token_uploads, plus, workspace)
         _, row_stride, row_count, depth, element_type = plus.inputs
-        plus = PassOperands(Matrix(0, row_stride, row_count, depth, element_type), plus.addend, plus.outputs)
+        skipped_inputs = Matrix(0, row_stride, row_count, depth, element_type)
+        plus = PassOperands(skipped_inputs, plus.addend, plus.outputs, plus.plus_outputs)
     shared_products.multiply_passes(
         product.weights,
         product.bias,
@@ -183,7 +195,7 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
     elif opcode == Opcode.ROUND:
         dispatch.round_rows(first, second, third, fourth, workspace)
     elif opcode == Opcode.SAVE:
-        rowwise.stream_rows(first, second)
+        stream_rows(first, second)
     elif opcode == Opcode.SAMPLE:
         if code.samples_address[0]:
             copy_matrix(first, second)
@@ -222,18 +234,14 @@ def _run_instruction(code: Code, index: int, microbatch: Microbatch, rows: _Rows
         size = clipping.clip_gradients(first, second, code.max_gradient_sizes[clip_index])
         microbatch.gradient_sizes[tokens, clip_index] = size
     elif opcode == Opcode.MULTIPLY:
-        difference = PassOperands(
-            _resolve_operand(code.operands[index, 5], rows),
-            _resolve_operand(code.operands[index, 6], rows),
-            _resolve_operand(code.operands[index, 7], rows),
-        )
+        plus, difference = _resolve_pass(code, index, 2, rows), _resolve_pass(code, index, 6, rows)
         product = unrounded_products.Product(
             first.address,
             second.address,
-            _resolve_operand(code.operands[index, 8], rows),
-            _resolve_operand(code.operands[index, 9], rows),
+            _resolve_operand(code.operands[index, 10], rows),
+            _resolve_operand(code.operands[index, 11], rows),
         )
-        _multiply_passes(code, microbatch, product, PassOperands(third, fourth, fifth), difference, workspace)
+        _multiply_passes(code, microbatch, product, plus, difference, workspace)
     else:
         dispatch.pack_gradient_operand(first, second, opcode == Opcode.PACK_GRADIENTS, third)
 

@@ -13,6 +13,7 @@ import numpy.typing as npt
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
 from splittune.engine.kernels.codegen.elements import has_integer_codes
 from splittune.engine.kernels.codegen.matrices import Matrix, read_matrix, round_up
+from splittune.engine.kernels.codegen.memory import fence_stores
 from splittune.engine.kernels.codegen.synchronization import (
     add_atomic,
     get_element_address,
@@ -53,6 +54,7 @@ def _read_operands(offers: Int64Array, index: int, start: int) -> PassOperands:
         read_matrix(offers, index, start),
         read_matrix(offers, index, start + _MATRIX_FIELD_COUNT),
         read_matrix(offers, index, start + 2 * _MATRIX_FIELD_COUNT),
+        read_matrix(offers, index, start + 3 * _MATRIX_FIELD_COUNT),
     )
 
 
@@ -71,6 +73,7 @@ def compute_offered_part(offers: Int64Array, events: int) -> bool:
             start = (offer[_PART_COUNT] - unclaimed_count) * offer[_PART_WIDTH]
             columns = start, min(start + offer[_PART_WIDTH], plus.outputs.column_count)
             dispatch.multiply_passes(offer[_WEIGHTS], offer[_BIAS], plus, difference, columns)
+            fence_stores()
             if add_atomic(get_element_address(offer, _UNFINISHED_COUNT), -1) == 1:
                 signal_event(events)
             return True

@@ -28,7 +28,7 @@ from splittune.inference.definition import run_back
 # stage starts only when all weights that it reads have arrived.
 _FORWARD_STAGE_WEIGHT_COUNT = 3_000_000
 _BACKWARD_STAGE_WEIGHT_COUNT = 3_000_000
-_PRODUCT_ADDENDS = 3, 6  # Among the operands of Opcode.MULTIPLY.
+_PRODUCT_ADDENDS = 3, 7  # Among the operands of Opcode.MULTIPLY.
 
 
 @dataclass(frozen=True)
@@ -135,15 +135,14 @@ class Trace:
             weights.shapes[weight_name],
             weights.forward_matrices[weight_name],
         )
-        plus, difference = self._emit_forward_rounding(weight_name, inputs)
+        rounded = self._emit_forward_rounding(weight_name, inputs)
         gathered = self._emit_gathering(weight_name, inputs.plus)
         input_norms = self._emit_input_norms(name, inputs.plus)
         saved_inputs = self._emit_saved_inputs(inputs.plus, input_norms)
         outputs, bias = create_value(output_width), weights.get_vector(f"{name}.bias")
-        operands = plus, ABSENT, outputs.plus, difference, ABSENT, outputs.minus
+        operands = self._list_pass_operands(rounded, outputs, is_completed=not name.endswith("_output"))
         self._emit_instruction(Opcode.MULTIPLY, matrix, bias, *operands, gathered)
         outputs.product = self._stages[-1][-1]
-        self._complete_minus_outputs(name, outputs)
         self._stage_weight_count += input_width * output_width
 
         def emit_backward() -> None:
@@ -163,8 +162,8 @@ class Trace:
         weight, bias = self._weights.get_vector(f"{name}.weight"), self._weights.get_vector(f"{name}.bias")
         outputs = create_value(weight.width)
         self._emit_instruction(Opcode.NORM, inputs.plus, weight, bias, outputs.plus)
-        self._emit_instruction(Opcode.SUM, inputs.minus, inputs.plus, outputs.minus)
-        self._emit_instruction(Opcode.NORM, outputs.minus, weight, bias, outputs.minus)
+        minus_inputs = self._emit_once(Opcode.SUM, inputs.minus, inputs.plus, Operand(weight.width))
+        self._emit_instruction(Opcode.NORM, minus_inputs, weight, bias, outputs.minus)
 
         def emit_backward() -> None:
             if name == "final_norm":
@@ -255,10 +254,16 @@ class Trace:
         self._backward_steps.append(lambda: self._limit_stage(_BACKWARD_STAGE_WEIGHT_COUNT))
         return branch
 
-    def _complete_minus_outputs(self, name: str, outputs: Value) -> None:
-        """Turn a linear layer's difference into the minus pass, unless it joins the residual stream."""
-        if not name.endswith("_output"):
-            self._emit_instruction(Opcode.ADD, outputs.plus, outputs.minus)
+    def _list_pass_operands(
+        self, inputs: tuple[Operand, Operand], outputs: Value, *, is_completed: bool, is_added: bool = False
+    ) -> list[Operand]:
+        """Return both `PassOperands` of a product, given a result of `_emit_forward_rounding`.
+
+        If is_completed, the difference becomes the minus pass. One that joins the residual stream does not.
+        """
+        addends = outputs.passes if is_added else (ABSENT, ABSENT)
+        plus_outputs = ABSENT, outputs.plus if is_completed else ABSENT
+        return list(itertools.chain(*zip(inputs, addends, outputs.passes, plus_outputs, strict=True)))
 
     def _emit_linear_backward(
         self, name: str, gradients: Operand, input_gradients: Operand, input_norms: Operand

@@ -18,6 +18,7 @@ from splittune.engine.kernels.codegen.matrices import (
     get_address,
     slice_columns,
     slice_rows,
+    stream_rows,
     transpose_matrix,
 )
 from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
@@ -143,6 +144,7 @@ def multiply_rows(
     tile_index, is_transposed = (
         (0, False) if is_frozen else weight_tiles.find_tile(weights.tiles, product.weights)
     )
+    uncopied = PassOperands(plus.inputs, plus.addend, plus.outputs, ABSENT_MATRIX)
     tile = ABSENT_MATRIX  # The unused columns of the last loaded one.
     for start in range(0, width, DEPTH_BLOCK_SIZE):
         column_count = min(DEPTH_BLOCK_SIZE, width - start)
@@ -161,5 +163,7 @@ def multiply_rows(
             _transfer_rows(uploads, sums, plus.addend, start, False)
         if inputs.row_count < len(uploads):
             columns = start, start + column_count
-            dispatch.multiply_passes(product.weights, product.bias, plus, ABSENT_PASS, columns)
+            dispatch.multiply_passes(product.weights, product.bias, uncopied, ABSENT_PASS, columns)
         _transfer_rows(uploads, sums, plus.outputs, start, True)
+    if plus.plus_outputs.address:
+        stream_rows(plus.outputs, plus.plus_outputs)

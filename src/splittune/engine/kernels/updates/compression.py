@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from splittune.engine.kernels.codegen import memory
 from splittune.engine.kernels.codegen.compilation import compile_inline, compile_kernel
-from splittune.engine.kernels.codegen.elements import ElementType
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES, ElementType
 from splittune.engine.kernels.codegen.matrices import (
     Matrix,
     copy_matrix,
@@ -137,26 +137,55 @@ def _encode_levels(source: Matrix, compressed: Matrix, scratch: int) -> None:
             memory.store_int8(get_address(compressed, row, 0) + offset, LANE_COUNT, code - _BYTE_OFFSET)
 
 
+@compile_inline
+def _add_columns(
+    compressed: Matrix,
+    total: Matrix,
+    row: int,
+    start: int,
+    count: int,
+    values_per_byte: int,
+    row_scale: float,
+) -> None:
+    """Add count values of a row, which are in the group that begins at the column start."""
+    level_count, column_scales = get_format(compressed.element_type).level_count, _view_prefix(compressed)[1]
+    address = get_address(compressed, row, 0) + start // values_per_byte
+    code = memory.load_int8(address, LANE_COUNT) + _BYTE_OFFSET
+    for offset in range(0, count, LANE_COUNT):
+        centered, column, lane_count = code - (level_count - 1) / 2, start + offset, count - offset
+        code = round_to_integer(centered * (1 / level_count))
+        scales = memory.load_bfloat16(get_address(column_scales, 0, column), lane_count)
+        address = total.address + row * total.row_stride + column * FLOAT32_BYTES
+        memory.prefetch_line(address + _PREFETCH_ROW_COUNT * total.row_stride)
+        value = multiply_add(code, -level_count, centered) * scales
+        memory.store_float32(
+            address, lane_count, multiply_add(value, row_scale, memory.load_float32(address, lane_count))
+        )
+
+
+@compile_inline
+def _add_rows(compressed: Matrix, total: Matrix, values_per_byte: int) -> None:
+    group_size, row_scales = values_per_byte * LANE_COUNT, _view_prefix(compressed)[0]
+    remainder = total.column_count % group_size
+    for row in range(total.row_count):
+        row_scale = reduce_sum(memory.load_bfloat16(get_address(row_scales, 0, row), 1))
+        for group in range(total.column_count // group_size):
+            _add_columns(compressed, total, row, group * group_size, group_size, values_per_byte, row_scale)
+        if remainder:
+            start = total.column_count - remainder
+            _add_columns(compressed, total, row, start, remainder, values_per_byte, row_scale)
+
+
 @compile_kernel
 def add_levels(compressed: Matrix, total: Matrix) -> None:
     """Add compressed, except for its low-rank product, to total. Decoding is exact."""
-    _, level_count, values_per_byte, _ = get_format(compressed.element_type)
-    row_scales, column_scales = _view_prefix(compressed)
-    middle_level, reciprocal = (level_count - 1) / 2, 1 / level_count
-    for row in range(total.row_count):
-        row_scale = reduce_sum(memory.load_bfloat16(get_address(row_scales, 0, row), 1))
-        for offset in range(0, compressed.row_stride, LANE_COUNT):
-            code = memory.load_int8(get_address(compressed, row, 0) + offset, LANE_COUNT) + _BYTE_OFFSET
-            start = offset * values_per_byte
-            stop = min(start + values_per_byte * LANE_COUNT, total.column_count)
-            for column in range(start, stop, LANE_COUNT):
-                centered = code - middle_level
-                code = round_to_integer(centered * reciprocal)
-                value = multiply_add(code, -level_count, centered) * load_converted(column_scales, 0, column)
-                memory.prefetch_line(get_address(total, row + _PREFETCH_ROW_COUNT, column))
-                store_vector(
-                    total, row, column, multiply_add(value, row_scale, load_vector(total, row, column))
-                )
+    values_per_byte = get_format(compressed.element_type).values_per_byte
+    if values_per_byte == 4:  # Each constant removes the branches within a group.
+        _add_rows(compressed, total, 4)
+    elif values_per_byte == 3:
+        _add_rows(compressed, total, 3)
+    else:
+        _add_rows(compressed, total, 2)
 
 
 @compile_kernel
