@@ -10,7 +10,7 @@
 #   machine.sh memory RELEASE                       print the peak memory of each server with its child processes
 #
 # Machine i is called $HOST_PREFIX$i. The first three run etcd, the next $SERVER_COUNT a server each, and the next
-# $LOAD_COUNT a shard of the fleet each, or else those of $LOAD_INDEXES.
+# $LOAD_COUNT a shard of the fleet each, or else those of $SERVER_INDEXES and $LOAD_INDEXES.
 # $BUILD_DIRECTORY has `job` (unless $JOB_DIRECTORY is set), `packages` (the dependencies), `tools` (etcd and
 # etcdctl) and a checkout for each RELEASE. The oldest release must have prepared the job, which has no pool.
 set -euo pipefail
@@ -26,10 +26,12 @@ load_indexes=(${LOAD_INDEXES:-$(seq $((3 + SERVER_COUNT)) $((2 + SERVER_COUNT + 
 for index in "${!load_indexes[@]}"; do
     [ "${load_indexes[index]}" != "$MACHINE_INDEX" ] || role=load shard_index=$index
 done
-[ "$MACHINE_INDEX" -ge $((3 + SERVER_COUNT)) ] || role=server
+server_indexes=(${SERVER_INDEXES:-$(seq 3 $((2 + SERVER_COUNT)))})
+SERVER_COUNT=${#server_indexes[@]}
+[[ " ${server_indexes[*]} " != *" $MACHINE_INDEX "* ]] || role=server
 [ "$MACHINE_INDEX" -ge 3 ] || role=etcd
 etcd_options=$(printf -- "--etcd=http://$HOST_PREFIX%s:2379 " 0 1 2)
-urls=$(printf -- "--url=https://$HOST_PREFIX%s:8443 " $(seq 3 $((2 + SERVER_COUNT))))
+urls=$(printf -- "--url=https://$HOST_PREFIX%s:8443 " "${server_indexes[@]}")
 
 start_process() {  # Arguments: the log's name and the command.
     setsid "${@:2}" >>"$RESULT_DIRECTORY/$1" 2>&1 &
