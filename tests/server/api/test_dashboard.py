@@ -11,7 +11,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 
 from splittune.common.credentials import create_client_context, read_credential, write_credential
 from splittune.emulation.pool.local_pool import LocalPool
-from splittune.protocol.control import NameCheckpoint, SetRevoked, SetSiteLimit, SetTokenBudget
+from splittune.protocol.control import NameCheckpoint, SetRevoked, SetSettings, SetSiteLimit, SetTokenBudget
 from tests.support.browser import start_browser
 from tests.support.jobs import copy_tiny_job
 from tests.support.raw_devices import TIMEOUT_SECONDS, RawDevice, retry_refusals
@@ -208,6 +208,36 @@ def test_new_pool_and_server_outage_are_shown(browser, tmp_path):
         pool.start_servers()
         wait_for_text(browser, "job", "training")
         assert get_text(browser, "error") == ""
+
+
+def test_changed_settings_and_reverts_are_shown(browser, tmp_path):
+    job = copy_tiny_job(tmp_path / "job")
+    with (
+        LocalPool(job, tmp_path / "pool", server_count=1, thread_count=1) as pool,
+        pool.create_client() as client,
+    ):
+        pool.start_servers()
+        browser.get(pool.urls[0])
+        sign_in(browser, pool.secrets.monitor_credential_path)
+        wait_for_text(browser, "settings", "Every setting has its value from job.toml")
+        assert get_text(browser, "reverts") == "No reverts"
+
+        pinned = client.pin_checkpoint()
+        device = RawDevice(job, pool.urls[0], "device")
+        with contextlib.closing(device.connection):
+            device.take_step()
+            first = client.revert_weights(pinned.version)
+            device.take_step()
+        second = client.revert_weights(first.undo_version)
+        client.execute_command(SetSettings({"training.learning_rate": 1.25e-7}))
+
+        [change] = client.get_status().changed_settings
+        wait_for_text(browser, "settings", f"training.learning_rate 0.000000125 {change.version}")
+        assert get_text(browser, "reverts").endswith(
+            f"{second.version} {first.undo_version} {second.undo_version} 2 0 "
+            f"{first.version} {pinned.version} {first.undo_version} 1 1"
+        )
+        assert browser.get_log("browser") == []
 
 
 def test_header_of_a_finished_job_is_amber_while_there_are_warnings(browser, tmp_path):

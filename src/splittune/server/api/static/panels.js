@@ -48,6 +48,8 @@ export const PANEL_BUILDERS = {
   quality: requireTotals(buildQuality),
   sites: requireTotals(buildSites),
   checkpoints: requireTotals(buildCheckpoints),
+  settings: requireTotals(buildSettings),
+  reverts: requireTotals(buildReverts),
 };
 
 function requireTotals(buildPanel) {
@@ -268,6 +270,28 @@ function buildCheckpoints({ checkpoints, step_count: stepCount }) {
     Steps: ({ step_count }) => formatNumber(step_count),
     "Steps since": ({ step_count }) => formatNumber(step_count == null ? null : stepCount - step_count),
     Copies: ({ holder_ids }) => (holder_ids.length ? formatNumber(holder_ids.length) : createBadge("unavailable")),
+  });
+  return [table];
+}
+
+function buildSettings({ changed_settings: changes }) {
+  if (changes.length === 0) return [createPlaceholder("Every setting has its value from job.toml")];
+  const table = createTable(changes, {
+    Setting: ({ name }) => name,
+    Value: ({ value }) => value.toLocaleString("en-US", { maximumSignificantDigits: 17 }),
+    "Since version": ({ version }) => formatNumber(version),
+  });
+  return [table];
+}
+
+function buildReverts({ reverts, step_count: stepCount }) {
+  if (reverts.length === 0) return [createPlaceholder("No reverts")];
+  const table = createTable(reverts.toReversed(), {
+    "New version": ({ version }) => formatNumber(version),
+    "Restored version": ({ checkpoint_version }) => formatNumber(checkpoint_version),
+    "Saved before it": ({ undo_version }) => formatNumber(undo_version),
+    Steps: ({ step_count }) => formatNumber(step_count),
+    "Steps since": ({ step_count }) => formatNumber(stepCount - step_count),
   });
   return [table];
 }
