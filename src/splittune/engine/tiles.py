@@ -9,6 +9,8 @@ import numpy as np
 import numpy.typing as npt
 
 from splittune.common.errors import InvalidInputError
+from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
+from splittune.engine.kernels.codegen.vectors import VECTOR_BYTES
 from splittune.engine.kernels.products.layouts import DEPTH_BLOCK_SIZE
 from splittune.engine.optimizer import TileKind
 from splittune.job.adapters import UP_SUFFIX, get_tile_width, get_trained_shapes
@@ -87,14 +89,19 @@ def locate_vectors(shapes: WeightShapes) -> dict[str, slice]:
     return {name: slice(stop - size, stop) for (name, size), stop in zip(sizes.items(), stops, strict=True)}
 
 
+def allocate_aligned(shape: tuple[int, ...]) -> npt.NDArray[np.float32]:
+    """Return zeros. NumPy aligns to 16 bytes, so each of a kernel's loads would span two cache lines."""
+    size = math.prod(shape)
+    values = np.zeros(size + VECTOR_BYTES // FLOAT32_BYTES, np.float32)
+    return values[-values.ctypes.data % VECTOR_BYTES // FLOAT32_BYTES :][:size].reshape(shape)
+
+
 class TiledTensors:
     """Float32 weights or gradients, addressable by canonical name and by tile."""
 
     def __init__(self, shapes: WeightShapes, source: WeightSource | None = None) -> None:
         """The tensors are zero, or copies of those of source."""
-        self.matrices = {
-            name: np.zeros(shape, np.float32) for name, shape in shapes.items() if len(shape) == 2
-        }
+        self.matrices = {name: allocate_aligned(shape) for name, shape in shapes.items() if len(shape) == 2}
         vector_columns = locate_vectors(shapes)
         vectors = np.zeros(sum(shapes[name][0] for name in vector_columns), np.float32)
         self.matrices[VECTORS_NAME] = vectors[None]

@@ -7,7 +7,7 @@ between batches would halve its rate (journal/1803). Nothing runs once the cache
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
@@ -30,7 +30,7 @@ from splittune.server.interface import RequestError, build_refusal, build_reject
 
 CORE_SHARE = 1 / 8  # Of the server's threads. The one thread of completions limits it to one core.
 _BURST_SECONDS = 20.0  # Of that share. New searches get the first half, so that admitted ones can end.
-_MAX_BATCH_ROW_COUNT = 64  # Unless it has one request. More gain no speed, and delay the first tasks.
+_MAX_BATCH_ROW_COUNT = 64  # To compute, unless it has one request. More would delay the first tasks.
 _MAX_QUEUED_ROW_COUNT = 512  # For new searches. Twice as many for the others.
 _MAX_WAIT_ROUND_FRACTION = 0.3  # Of `pool.target_round_seconds`, which grows with the model.
 _MAX_RUN_SECONDS = 0.2  # Catching up waits until no version is held.
@@ -47,7 +47,7 @@ class _Task:
     rows: list[Row]
     reply: asyncio.Future[Candidates | Exception]
     queue_time: float = 0.0
-    ledger_version: int = 0  # When it was queued.
+    min_version: int = 0  # Of the ledger that selects its weights.
 
 
 @dataclass
@@ -61,8 +61,7 @@ class _Run:
     is_abandoned: bool = False  # The weights may have changed under the batch in progress.
 
     def accepts_task(self, task: _Task) -> bool:
-        """A task that was queued after a later commit may need later weights."""
-        is_current = task.queue_time <= self.start_time or task.ledger_version == self.ledger_version
+        is_current = task.queue_time <= self.start_time or task.min_version <= self.ledger_version
         return is_current and task.request.weights is self.kind
 
 
@@ -122,12 +121,14 @@ class CompletionService:
         self._admitted_tasks[device_key] = task
         # A search's first request proves that its version has every step that was acked before it.
         version = request.previous_version
-        if not (cached.is_extension and version is not None and version <= self._member.ledger.version):
+        if version is None or not cached.is_extension or version > self._member.ledger.version:
             try:
                 await self._current_ledger.wait_for_call()
             except BaseException:
                 del self._admitted_tasks[device_key]
                 raise
+            version = self._member.ledger.version
+        task.min_version = version
         self._queue_task(task)
         if isinstance(reply := await asyncio.shield(task.reply), Exception):
             raise reply
@@ -153,7 +154,7 @@ class CompletionService:
         return build_refusal(cause, mean_retry_seconds)
 
     def _queue_task(self, task: _Task) -> None:
-        task.queue_time, task.ledger_version = time.monotonic(), self._member.ledger.version
+        task.queue_time = time.monotonic()
         if task.request.front_id:
             self._cache.store_rows(
                 task.device_key, task.request.front_id, task.tree, task.rows, task.queue_time
@@ -187,7 +188,7 @@ class CompletionService:
                 await self._selector.run_on_weights(kind, partial(self._start_run, create_run))
             except Exception as error:  # Each request's handler converts it to a response, or logs it.
                 await self._wait_for_abandoned_run()
-                for task in self._take_batch(create_run()):
+                for task in self._take_batch(create_run(), weights_key=None):
                     self._finish_task(task, error)
 
     async def _start_run(self, create_run: Callable[[], _Run], weights: SelectedWeights) -> bool:
@@ -208,21 +209,23 @@ class CompletionService:
             await asyncio.shield(asyncio.gather(self._abandoned_run, return_exceptions=True))
             self._abandoned_run = None
 
-    def _take_batch(self, run: _Run) -> list[_Task]:
+    def _take_batch(self, run: _Run, weights_key: Hashable) -> list[_Task]:
         tasks, row_count = list[_Task](), 0
         for queue in (self._continued_tasks, self._new_tasks):
-            while queue and (not tasks or row_count + len(queue[0].rows) <= _MAX_BATCH_ROW_COUNT):
+            while queue:
                 if not run.accepts_task(queue[0]):
                     run.should_stop = True
                     break
+                row_count += sum(row.weights_key != weights_key for row in queue[0].rows)
+                if tasks and row_count > _MAX_BATCH_ROW_COUNT:
+                    return tasks
                 tasks.append(queue.popleft())
-                row_count += len(tasks[-1].rows)
         return tasks
 
     def _compute_run(self, run: _Run, weights: SelectedWeights, loop: asyncio.AbstractEventLoop) -> None:
         """Runs on the thread."""
         position_count = self._settings.device.max_step_tokens
-        while not run.should_stop and (tasks := self._take_batch(run)):
+        while not run.should_stop and (tasks := self._take_batch(run, weights.key)):
             start_seconds, results = time.thread_time(), None
             try:
                 searches = [
