@@ -11,11 +11,15 @@ from numba.core import cgutils
 from numba.core.types import int64, void
 
 from splittune.engine.kernels.codegen import memory
-from splittune.engine.kernels.codegen.compilation import HAS_AVX512, compile_kernel, define_intrinsic
+from splittune.engine.kernels.codegen.compilation import (
+    HAS_AVX2,
+    HAS_AVX512,
+    compile_kernel,
+    define_intrinsic,
+)
 from splittune.engine.kernels.codegen.elements import FLOAT32_BYTES
 from splittune.engine.kernels.codegen.matrices import Matrix, get_address, load_wide, store_vector
 from splittune.engine.kernels.codegen.vectors import (
-    FLOATS,
     LANE_COUNT,
     VECTOR_BYTES,
     WIDE_LANE_COUNT,
@@ -25,16 +29,17 @@ from splittune.engine.kernels.codegen.vectors import (
 )
 from splittune.engine.kernels.products.microkernel import STRIDED, emit_cell_address
 
-# The totals of a block fill at most three quarters of the registers.
-_BLOCK_HEIGHT, _BLOCK_WIDTH = (3, 8) if HAS_AVX512 else (1, 4)
+# A total is one register, and those of a block fill at most three quarters of them (journal/2040).
+_TOTAL = ir.VectorType(ir.FloatType(), LANE_COUNT if HAS_AVX512 else LANE_COUNT // 2)
+_BLOCK_HEIGHT, _BLOCK_WIDTH = (3 if HAS_AVX2 else 1), (8 if HAS_AVX512 else 4)
 _MAX_DEPTH = 768  # A block's weights stay in the L1 cache while the inputs pass.
 
 
 def _emit_lane_sums(builder: Any, vectors: list[Vector]) -> Vector:
     """Emit a vector whose lane i is the sum of the lanes of vectors[i]."""
-    value_count = len(vectors) * LANE_COUNT
-    for _ in range(LANE_COUNT.bit_length() - 1):
-        lane_count, value_count = min(value_count, 2 * LANE_COUNT), value_count // 2
+    value_count = len(vectors) * _TOTAL.count
+    for _ in range(_TOTAL.count.bit_length() - 1):
+        lane_count, value_count = min(value_count, 2 * _TOTAL.count), value_count // 2
         vectors = [
             builder.fadd(*(emit_shuffle(builder, *pair, range(start, lane_count, 2)) for start in (0, 1)))
             for pair in zip(vectors[::2], vectors[1::2] or vectors, strict=True)
@@ -51,7 +56,7 @@ def _add_block(builder: Any, *arguments: Any) -> None:
     """
     depth, inputs, weights, last_index, outputs, prefetch = arguments
     rows, columns = range(_BLOCK_HEIGHT), range(_BLOCK_WIDTH)
-    totals = [[cgutils.alloca_once_value(builder, FLOATS(None)) for _ in columns] for _ in rows]
+    totals = [[cgutils.alloca_once_value(builder, _TOTAL(None)) for _ in columns] for _ in rows]
     input_addresses = [emit_cell_address(builder, inputs, row, 0) for row in rows]
     weight_addresses = []
     for index in map(depth.type, columns):
@@ -59,18 +64,21 @@ def _add_block(builder: Any, *arguments: Any) -> None:
         weight_addresses.append(emit_cell_address(builder, weights, index, 0))
 
     def emit_products(vector_index: Any, lane_count: Any = None) -> None:
-        def emit_load(address: Any) -> Vector:
+        def emit_load(address: Any, start: int) -> Vector:
             address = memory.emit_address(builder, address, vector_index, VECTOR_BYTES)
             if lane_count is None:
-                return memory.load_full_vector(builder, address)
-            return memory.load_float32(builder, address, lane_count)
+                vector = memory.load_full_vector(builder, address)
+            else:
+                vector = memory.load_float32(builder, address, lane_count)
+            return emit_shuffle(builder, vector, vector, range(start, start + _TOTAL.count))
 
-        values = list(map(emit_load, input_addresses))
-        for column in columns:
-            weight = emit_load(weight_addresses[column])
-            for row in rows:
-                total = totals[row][column]
-                builder.store(multiply_add(builder, values[row], weight, builder.load(total)), total)
+        for start in range(0, LANE_COUNT, _TOTAL.count):
+            values = [emit_load(address, start) for address in input_addresses]
+            for column in columns:
+                weight = emit_load(weight_addresses[column], start)
+                for row in rows:
+                    total = totals[row][column]
+                    builder.store(multiply_add(builder, values[row], weight, builder.load(total)), total)
 
     vector_count = builder.udiv(depth, depth.type(LANE_COUNT))
     with cgutils.for_range(builder, vector_count) as loop:
