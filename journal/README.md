@@ -224,6 +224,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1801 Limits of the word search](1801-limits-of-the-word-search.md)
 - [1802 Suggestions against a frequency list](1802-suggestions-and-the-frequency-list.md)
 - [1803 The latency of a suggestion](1803-the-latency-of-a-suggestion.md)
+- [2040 Why the thread of completions saturated](2040-why-the-completions-thread-saturated.md)
 
 ## Models, notes and exports
 

@@ -87,7 +87,7 @@ def test_adapters_use_the_packed_frozen_matrices(precision):
             for name, weight in engine.weights.items()
         }
         searches = [build_search(architecture, build_rows(architecture), index) for index in (0, 20)]
-        results = engine.decoder.run_searches(trained, 1, searches)
+        results = engine.create_decoder().run_searches(trained, 1, searches)
 
     weights = generate_weights(architecture) | trained
     for result, (rows, _), index in zip(results, searches, (0, 20), strict=True):

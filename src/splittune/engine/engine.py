@@ -7,6 +7,7 @@ other than thread_count. `WeightStore` says which calls may overlap, and `Engine
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
+from functools import partial
 
 import numpy as np
 
@@ -55,7 +56,7 @@ class Engine:
         self.workers = WorkerPool(settings.thread_count)
         packed_weights = PackedWeights(*split, settings.product_types, adapter_rank)
         self.frozen_matrices = FrozenMatrices(packed_weights)
-        self.decoder = Decoder(*split, packed_weights)
+        self.create_decoder = partial(Decoder, *split, packed_weights)
         # The front runs on one thread, for seconds with a large model, so it overlaps with loading the back.
         calibration = self.workers.submit(
             build_calibration_steps,

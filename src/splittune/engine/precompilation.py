@@ -31,5 +31,5 @@ def compile_kernels() -> None:
         EngineSettings(architecture=_ARCHITECTURE, cut_layer=1, epsilon=1e-3, training=training), weights
     )
     engine.store.stage_update(1, 0, b"")
-    engine.decoder.compile_kernel()
+    engine.create_decoder().compile_kernel()
     engine.close()

@@ -31,7 +31,7 @@ from splittune.server.admission.steps import StepService
 from splittune.server.checkpoints.replicator import CheckpointReplicator
 from splittune.server.checkpoints.revert import Reverter
 from splittune.server.checkpoints.store import CheckpointStore
-from splittune.server.completions.service import CompletionService
+from splittune.server.completions.service import THREAD_COUNT, CompletionService
 from splittune.server.completions.weights import WeightSelector
 from splittune.server.config import ServerConfig
 from splittune.server.frontend.supervisor import FrontEndSupervisor
@@ -95,9 +95,10 @@ async def open_services(
         stack.callback(trainer.close)
         peers = PeerClient(secrets, network.get_client_context)
         stack.push_async_callback(peers.close)
-        # At the compute threads' low priority, it would get half of a core under load (journal/1803).
-        executor = stack.enter_context(ThreadPoolExecutor(1, "complete"))
-        await asyncio.to_thread(trainer.engine.decoder.compile_kernel)
+        # At the compute threads' low priority, they would get half of a core under load (journal/1803).
+        executor = stack.enter_context(ThreadPoolExecutor(THREAD_COUNT, "complete"))
+        decoders = [trainer.engine.create_decoder() for _ in range(THREAD_COUNT)]
+        await asyncio.to_thread(decoders[0].compile_kernel)
         tokenizer_path = config.job.bundle_directory / TOKENIZER_FILE_NAME
         table = TokenTable.from_tokenizer(tokenizer_path.read_bytes(), settings.architecture.vocabulary_size)
 
@@ -149,7 +150,7 @@ async def open_services(
             settings=settings,
             member=member,
             selector=WeightSelector(member, reader, checkpoints, pool.target_round_seconds),
-            decoder=trainer.engine.decoder,
+            decoders=decoders,
             table=table,
             executor=executor,
             thread_count=trainer.engine.settings.thread_count,

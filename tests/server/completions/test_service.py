@@ -1,6 +1,8 @@
 import asyncio
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import pytest
@@ -18,10 +20,17 @@ from splittune.server.interface import RequestError
 ROW_SIZE_BYTES = 1 << 20
 
 
+@dataclass(eq=False)
+class FakeDecoder:
+    run_searches: Callable
+    row_size_bytes = ROW_SIZE_BYTES
+    computed_row_count = 0
+
+
 class Harness:
     """A service whose batches wait for is_running."""
 
-    def __init__(self, executor):
+    def __init__(self, executor, thread_count):
         self.batches, self.read_count, self.is_running = [], 0, threading.Event()
         self.is_running.set()
         self.member = SimpleNamespace(wait_until_current=self.read_version, ledger=SimpleNamespace(version=3))
@@ -39,9 +48,7 @@ class Harness:
             ),
             member=self.member,
             selector=self.selector,
-            decoder=SimpleNamespace(
-                row_size_bytes=ROW_SIZE_BYTES, computed_row_count=0, run_searches=self.run_searches
-            ),
+            decoders=[FakeDecoder(self.run_searches) for _ in range(thread_count)],
             table=TokenTable([b"a"]),
             executor=executor,
             thread_count=2,
@@ -75,15 +82,21 @@ class Harness:
     async def start_blocked_batch(self):
         self.is_running.clear()
         task = self.start_request(0)
-        while not self.batches:
-            await asyncio.sleep(0.001)
+        await self.wait_for_batches(1)
         return task
+
+    async def wait_for_batches(self, batch_count):
+        async with asyncio.timeout(60):
+            while len(self.batches) < batch_count:
+                await asyncio.sleep(0.001)
 
 
 @pytest.fixture
-def harness():
-    with ThreadPoolExecutor(1) as executor:
-        harness = Harness(executor)
+def harness(request, monkeypatch):
+    monkeypatch.setattr(service, "_MAX_RUN_SECONDS", 60)  # A blocked batch must not end its run.
+    thread_count = getattr(request, "param", 1)
+    with ThreadPoolExecutor(thread_count) as executor:
+        harness = Harness(executor, thread_count)
         yield harness
         harness.is_running.set()
 
@@ -196,3 +209,59 @@ def test_request_after_a_commit_does_not_join_the_batches_of_the_version_before(
         return [reply.version for reply in await asyncio.gather(first_task, second_task)]
 
     assert asyncio.run(run_requests()) == [3, 4]
+
+
+def test_continued_search_stays_on_its_version_and_cached_rows_do_not_fill_the_batch(harness):
+    async def run_requests():
+        for device_key in range(1, 4):
+            await harness.start_request(device_key, 40)
+        harness.batches.clear()
+        first_task = await harness.start_blocked_batch()
+        harness.member.ledger.version = 4
+        tasks = [harness.start_request(key, 41, 1, previous_version=3) for key in range(1, 4)]
+        while len(harness.service._continued_tasks) < 3:
+            await asyncio.sleep(0.001)
+        harness.is_running.set()
+        return [reply.version for reply in await asyncio.gather(first_task, *tasks)]
+
+    assert asyncio.run(run_requests()) == [3] * 4
+    assert list(map(len, harness.batches)) == [1, 3]
+
+
+@pytest.mark.parametrize("harness", [2], indirect=True)
+def test_second_thread_starts_only_for_a_backlog(harness):
+    async def run_requests():
+        tasks = [await harness.start_blocked_batch(), harness.start_request(1, 31)]
+        while not harness.service._new_tasks:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.02)
+        assert len(harness.batches) == 1
+        tasks.append(harness.start_request(2))
+        await harness.wait_for_batches(2)
+        harness.is_running.set()
+        return await asyncio.gather(*tasks)
+
+    assert all(isinstance(reply, Candidates) for reply in asyncio.run(run_requests()))
+    assert [list(map(len, batch)) for batch in harness.batches] == [[1], [31, 1]]
+
+
+@pytest.mark.parametrize("harness", [2], indirect=True)
+def test_failure_of_one_thread_discards_the_batch_of_the_other(harness):
+    """The selector releases the weights at the failure, while the other thread still reads them."""
+
+    async def select_weights(kind, compute):
+        try:
+            return await compute(SelectedWeights({}, "later" if harness.batches else "released", 3, kind))
+        finally:
+            harness.is_running.set()
+
+    async def run_requests():
+        harness.selector.run_on_weights = select_weights
+        harness.service._decoders[1].run_searches = lambda *_: 1 / 0
+        tasks = [await harness.start_blocked_batch(), harness.start_request(1, 64)]
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    failed_reply, reply = asyncio.run(run_requests())
+
+    assert isinstance(failed_reply, ZeroDivisionError) and isinstance(reply, Candidates)
+    assert harness.batches[0][0][0].weights_key is None

@@ -1,19 +1,22 @@
-"""Admits completion requests, and computes the waiting ones in batches on one thread.
+"""Admits completion requests, and computes the waiting ones in batches.
 
-The thread takes batch after batch for as long as the weights suit them, since waiting for the event loop
-between batches would halve its rate (journal/1803). Nothing runs once the cache has expired.
+A thread takes batch after batch for as long as the weights suit them, since waiting for the event loop
+between batches would halve its rate (journal/1803). A second one joins while a backlog fills its batches
+(journal/2040). Nothing runs once the cache has expired.
 """
 
 import asyncio
+import threading
 import time
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 
+from splittune.common.concurrency import ChangeSignal
 from splittune.engine.decoder import Decoder, Row
 from splittune.inference.token_table import TokenTable
 from splittune.inference.word_search import SearchResult, TokenTree, WordSearch
@@ -28,7 +31,9 @@ from splittune.server.completions.cache import MAX_IDLE_SECONDS, PromptCache
 from splittune.server.completions.weights import SelectedWeights, WeightSelector
 from splittune.server.interface import RequestError, build_refusal, build_rejection
 
-CORE_SHARE = 1 / 8  # Of the server's threads. The one thread of completions limits it to one core.
+CORE_SHARE = 1 / 8  # Of the server's threads, up to one core.
+THREAD_COUNT = 2
+_MIN_BACKLOG_ROW_COUNT = 32  # To compute, for the second thread. Even one row costs a read of all weights.
 _BURST_SECONDS = 20.0  # Of that share. New searches get the first half, so that admitted ones can end.
 _MAX_BATCH_ROW_COUNT = 64  # To compute, unless it has one request. More would delay the first tasks.
 _MAX_QUEUED_ROW_COUNT = 512  # For new searches. Twice as many for the others.
@@ -48,6 +53,9 @@ class _Task:
     reply: asyncio.Future[Candidates | Exception]
     queue_time: float = 0.0
     min_version: int = 0  # Of the ledger that selects its weights.
+
+    def count_missing_rows(self, weights_key: Hashable) -> int:
+        return sum(row.weights_key != weights_key for row in self.rows)
 
 
 @dataclass
@@ -74,34 +82,36 @@ class CompletionService:
         settings: JobSettings,
         member: Member,
         selector: WeightSelector,
-        decoder: Decoder,
+        decoders: Sequence[Decoder],
         table: TokenTable,
         executor: Executor,
         thread_count: int,
     ) -> None:
-        """executor must have one thread."""
+        """executor must have a thread for each of decoders."""
         self._settings = settings
         self._member = member
         self._selector = selector
-        self._decoder = decoder
+        self._decoders = decoders
         self._table = table
         self._executor = executor
         self._metrics = CompletionMetrics(core_limit=min(1.0, CORE_SHARE * thread_count))
         core_limit = self._metrics.core_limit
         self._core_seconds = TokenBucket(core_limit, 1 + _BURST_SECONDS * core_limit)
         self._current_ledger = SharedCall(member.wait_until_current, _READ_INTERVAL_SECONDS)
-        self._cache = PromptCache(settings.architecture.hidden_size, decoder.row_size_bytes)
+        self._cache = PromptCache(settings.architecture.hidden_size, decoders[0].row_size_bytes)
         self._admitted_tasks: dict[int, _Task] = {}  # By device key.
-        # Continued searches come first, so that an overload delays only new ones. The thread pops the tasks.
+        # Continued searches come first, so that an overload delays only new ones. The threads pop the tasks.
         self._continued_tasks, self._new_tasks = deque[_Task](), deque[_Task]()
-        self._abandoned_run: asyncio.Future[None] | None = None
+        self._queue_lock = threading.Lock()  # For the queues' left ends.
+        self._signal = ChangeSignal()  # A task is queued, or a thread has ended.
+        self._threads: dict[Decoder, asyncio.Future[None]] = {}  # Of the current or an abandoned run.
         self._worker: asyncio.Task[None] | None = None
         self._expiry_timer: asyncio.TimerHandle | None = None
 
     def get_metrics(self) -> CompletionMetrics:
         return msgspec.structs.replace(
             self._metrics,
-            computed_row_count=self._decoder.computed_row_count,
+            computed_row_count=sum(decoder.computed_row_count for decoder in self._decoders),
             cache_bytes=self._cache.size_bytes,
         )
 
@@ -160,6 +170,7 @@ class CompletionService:
                 task.device_key, task.request.front_id, task.tree, task.rows, task.queue_time
             )
         self._get_queue(task).append(task)
+        self._signal.notify()
         if self._worker is None or self._worker.done():
             self._worker = asyncio.create_task(self._run_batches())
         if self._expiry_timer is None:
@@ -188,42 +199,59 @@ class CompletionService:
                 await self._selector.run_on_weights(kind, partial(self._start_run, create_run))
             except Exception as error:  # Each request's handler converts it to a response, or logs it.
                 await self._wait_for_abandoned_run()
-                for task in self._take_batch(create_run(), weights_key=None):
+                for task in self._take_batch(create_run(), weights_key=object()):
                     self._finish_task(task, error)
 
     async def _start_run(self, create_run: Callable[[], _Run], weights: SelectedWeights) -> bool:
-        run, loop = create_run(), asyncio.get_running_loop()
+        run = create_run()
         await self._wait_for_abandoned_run()
-        future = loop.run_in_executor(self._executor, self._compute_run, run, weights, loop)
         try:
-            await asyncio.shield(future)
-        except asyncio.CancelledError:
+            self._start_thread(run, weights)
+            while self._threads:
+                await self._signal.wait(_MAX_RUN_SECONDS)
+                for decoder in [decoder for decoder, future in self._threads.items() if future.done()]:
+                    self._threads.pop(decoder).result()
+                tasks = [*self._continued_tasks.copy(), *self._new_tasks.copy()]
+                row_count = sum(task.count_missing_rows(weights.key) for task in tasks)
+                if self._threads and not run.should_stop and row_count >= _MIN_BACKLOG_ROW_COUNT:
+                    self._start_thread(run, weights)
+        except BaseException:
             run.should_stop = run.is_abandoned = True
-            self._abandoned_run = future
             raise
         return True
 
+    def _start_thread(self, run: _Run, weights: SelectedWeights) -> None:
+        """Do nothing if all are running."""
+        if decoder := next((decoder for decoder in self._decoders if decoder not in self._threads), None):
+            loop = asyncio.get_running_loop()
+            future = loop.run_in_executor(self._executor, self._compute_run, run, weights, decoder, loop)
+            future.add_done_callback(lambda _: self._signal.notify())
+            self._threads[decoder] = future
+
     async def _wait_for_abandoned_run(self) -> None:
-        """Return once its thread has ended, and its last batch is queued again."""
-        if self._abandoned_run is not None:
-            await asyncio.shield(asyncio.gather(self._abandoned_run, return_exceptions=True))
-            self._abandoned_run = None
+        """Return once its threads have ended, and their last batches are queued again."""
+        if self._threads:
+            await asyncio.shield(asyncio.gather(*self._threads.values(), return_exceptions=True))
+            self._threads.clear()
 
     def _take_batch(self, run: _Run, weights_key: Hashable) -> list[_Task]:
         tasks, row_count = list[_Task](), 0
-        for queue in (self._continued_tasks, self._new_tasks):
-            while queue:
-                if not run.accepts_task(queue[0]):
-                    run.should_stop = True
-                    break
-                row_count += sum(row.weights_key != weights_key for row in queue[0].rows)
-                if tasks and row_count > _MAX_BATCH_ROW_COUNT:
-                    return tasks
-                tasks.append(queue.popleft())
+        with self._queue_lock:
+            for queue in (self._continued_tasks, self._new_tasks):
+                while queue:
+                    if not run.accepts_task(queue[0]):
+                        run.should_stop = True
+                        break
+                    row_count += queue[0].count_missing_rows(weights_key)
+                    if tasks and row_count > _MAX_BATCH_ROW_COUNT:
+                        return tasks
+                    tasks.append(queue.popleft())
         return tasks
 
-    def _compute_run(self, run: _Run, weights: SelectedWeights, loop: asyncio.AbstractEventLoop) -> None:
-        """Runs on the thread."""
+    def _compute_run(
+        self, run: _Run, weights: SelectedWeights, decoder: Decoder, loop: asyncio.AbstractEventLoop
+    ) -> None:
+        """Runs on a thread."""
         position_count = self._settings.device.max_step_tokens
         while not run.should_stop and (tasks := self._take_batch(run, weights.key)):
             start_seconds, results = time.thread_time(), None
@@ -237,12 +265,12 @@ class CompletionService:
                     )
                     for task in tasks
                 ]
-                results = self._decoder.run_searches(weights.tensors, weights.key, searches)
+                results = decoder.run_searches(weights.tensors, weights.key, searches)
             finally:
                 core_seconds = time.thread_time() - start_seconds
                 loop.call_soon_threadsafe(self._finish_batch, run, weights, tasks, results, core_seconds)
             if time.monotonic() > run.start_time + _MAX_RUN_SECONDS:
-                return
+                run.should_stop = True
 
     def _finish_batch(
         self,
@@ -262,7 +290,8 @@ class CompletionService:
             for task in reversed(tasks):
                 for row in task.rows:
                     row.weights_key = None
-                self._get_queue(task).appendleft(task)
+                with self._queue_lock:
+                    self._get_queue(task).appendleft(task)
             return
         for task, result in zip(tasks, results, strict=True):
             self._finish_task(task, _build_reply(result, weights))
