@@ -95,6 +95,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1821 Reverting to a checkpoint](1821-revert.md)
 - [1822 The size of `replication/`](1822-the-size-of-replication.md)
 - [1660 Relayed heartbeats, and joins that share an epoch](1660-relayed-heartbeats.md)
+- [2061 Starting 96 servers on one machine](2061-starting-96-servers.md)
 - [1661 Polling etcd for changes only](1661-polling-only-changes.md)
 - [1662 Commits during an election of etcd's leader](1662-commits-during-an-election.md)
 - [1663 Handing the log over beside the rounds](1663-handing-over-the-log.md)

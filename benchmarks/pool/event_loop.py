@@ -19,10 +19,10 @@ import time
 from pathlib import Path
 
 import numpy as np
-import uvloop
 
 from benchmarks.support.loaded_pool import open_pool
 from benchmarks.support.local_steps import LocalDevices
+from benchmarks.support.slow_clock import slow_down_clock
 from splittune.cli import main as cli
 from splittune.engine.interface import StepScore
 from splittune.engine.trainer import EngineTrainer
@@ -167,23 +167,13 @@ async def measure_server(steps, settings):
 
 
 def run_server(settings):
-    slowdown, read_clock = settings["slowdown"], time.monotonic
-
-    class SlowLoop(uvloop.Loop):
-        def time(self):
-            return read_clock() / slowdown
-
-        def call_later(self, delay, *arguments, context=None):
-            return super().call_later(delay * slowdown, *arguments, context=context)
-
     async def set_speed(trainer, job_settings, capacity):
         capacity.set_initial_speed(25_000, 1.0)
 
     async def poll_member_with_load(steps):
         await asyncio.gather(poll_member(steps), measure_server(steps, settings))
 
-    time.monotonic = lambda: read_clock() / slowdown
-    uvloop.run = lambda main: asyncio.Runner(loop_factory=SlowLoop).run(main)
+    slow_down_clock(settings["slowdown"])
     services.EngineTrainer, services.warm_up_trainer = SleepingTrainer, set_speed
     TeacherStore.update_teachers = lambda *_: asyncio.sleep(0)
     poll_member, StepService.poll_member = StepService.poll_member, poll_member_with_load

@@ -4,6 +4,7 @@
     python -m benchmarks.pool.member_scaling --servers 24 --joining-servers 24 --rate 20
 
 The bytes are those of the whole loopback interface, so they need a network namespace of their own.
+With --slowdown, the idle costs are per second of the servers' clocks; all durations stay real.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -19,6 +21,7 @@ import numpy as np
 import psutil
 
 from benchmarks.faults.ack_gaps import measure_recovery
+from benchmarks.support import slow_clock
 from benchmarks.support.loaded_pool import LoadedPool, add_load_arguments, open_pool, start_loaded_pool
 
 _SETTLE_SECONDS = 10.0
@@ -42,14 +45,17 @@ def read_last_epoch(log_path: Path) -> int:
 
 def measure_idle_pool(arguments: argparse.Namespace) -> dict[str, object]:
     with open_pool(arguments) as (_, etcd, pool):
-        start_time = time.monotonic()
-        for index in range(arguments.servers):
+        start_time, slowdown = time.monotonic(), arguments.slowdown
+        for index, server in enumerate(pool.servers):
+            if slowdown != 1:
+                server.launcher = sys.executable, "-m", slow_clock.__name__, str(slowdown)
             pool.start_server(index)
         pool.wait_until_ready(arguments.timeout_seconds)
         start_seconds, epoch = time.monotonic() - start_time, read_last_epoch(pool.servers[0].log_path)
         server_ids = [server.get_process().pid for server in pool.servers]
         front_end_ids = [child.pid for key in server_ids for child in psutil.Process(key).children()]
         start_cpu_seconds = count_cpu_seconds(server_ids + front_end_ids).sum()
+        print(f"all serve after {start_seconds:.1f} s and {start_cpu_seconds:.0f} CPU seconds", flush=True)
         time.sleep(_SETTLE_SECONDS)
         etcd_ids = [member.pid for member in etcd.members]
 
@@ -63,7 +69,7 @@ def measure_idle_pool(arguments: argparse.Namespace) -> dict[str, object]:
         first_counters = read_counters()
         time.sleep(arguments.idle_seconds)
         seconds, *differences = read_counters() - first_counters
-        loopback_bytes, etcd_cores, etcd_bytes, *server_cores = np.array(differences) / seconds
+        loopback_bytes, etcd_cores, etcd_bytes, *server_cores = np.array(differences) / seconds * slowdown
         return {
             "start_seconds": round(start_seconds, 1),
             "start_cpu_seconds": round(start_cpu_seconds),
@@ -97,6 +103,7 @@ def main() -> None:
     parser.add_argument("--joining-servers", type=int, default=0, help="start them under load")
     parser.add_argument("--idle-seconds", type=float, default=15.0)
     parser.add_argument("--timeout-seconds", type=float, default=150.0, help="until all servers serve")
+    parser.add_argument("--slowdown", type=float, default=1.0, help="of an idle pool's clocks")
     parser.set_defaults(servers=24, devices=60, rate=20.0, load_generator=True, etcd_cores=1)
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Otherwise each server starts a thread for every core.

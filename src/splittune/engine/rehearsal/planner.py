@@ -9,6 +9,9 @@ import random
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
+import numpy as np
+import numpy.typing as npt
+
 from splittune.engine.rehearsal.teacher import StepOrigin, Teacher
 from splittune.engine.schedule import get_average_window_tokens
 from splittune.job.training_settings import TrainingSettings
@@ -40,7 +43,8 @@ class SiteShares:
         self.window_tokens = float(_MIN_WINDOW_TOKENS)
         self.average_window_tokens = average_window_tokens
         self.token_counts: dict[str, int] = {}
-        self._recent_shares: dict[str, float] = {}
+        self._indexes: dict[str, int] = {}  # Of the sites of token_counts, in order.
+        self._recent_shares = np.zeros(0)  # NaN for a site that has none.
 
     def update_counts(
         self, site_token_counts: Mapping[str, int], excluded_sites: Collection[str] = ()
@@ -49,39 +53,36 @@ class SiteShares:
 
         excluded_sites count in no share or total, so they are never absent.
         """
-        counts = {
-            site: count
-            for site, count in site_token_counts.items()
-            if site != REHEARSAL_SITE and site not in excluded_sites
-        }
-        new_counts = {site: max(0, count - self.token_counts.get(site, 0)) for site, count in counts.items()}
-        total_count, new_count = sum(counts.values()), sum(new_counts.values())
-        previous_shares = {site: share for site, share in self.absent_shares.items() if site in counts}
-        self.absent_shares, self.token_counts = previous_shares, dict(site_token_counts)
+        sites = list(site_token_counts)
+        previous_counts, recent_shares = self._align_sites(sites)
+        is_included = ~self._select_sites((REHEARSAL_SITE, *excluded_sites))
+        counts = np.fromiter(site_token_counts.values(), np.int64, len(sites)) * is_included
+        new_counts = np.maximum(0, counts - previous_counts)
+        total_count, new_count = int(counts.sum()), int(new_counts.sum())
+        was_absent = self._select_sites(self.absent_shares) & is_included
+        self.absent_shares = {sites[i]: self.absent_shares[sites[i]] for i in np.flatnonzero(was_absent)}
+        self.token_counts, recent_total = dict(site_token_counts), np.nansum(self._recent_shares)
+        self._recent_shares = recent_shares
         if not new_count:
             return 0
         max_window_tokens = _MAX_WINDOW_FRACTION * self.average_window_tokens
         self.window_tokens = max(_MIN_WINDOW_TOKENS, min(_WINDOW_FRACTION * total_count, max_window_tokens))
-        recent_shares, self._recent_shares, self.absent_shares = self._recent_shares, {}, {}
-        included_total = math.fsum(recent_shares.get(site, 0) for site in counts)
-        scale = math.fsum(recent_shares.values()) / included_total if included_total else 0
-        for site, count in counts.items():
-            share = count / total_count
-            # One round never decides, however large: a site's devices may all miss it.
-            decay = max(math.exp(-new_count * min(1 / self.window_tokens, share / _MIN_EXPECTED_TOKENS)), 0.5)
-            recent_share = scale * recent_shares[site] if scale and site in recent_shares else share
-            recent_share = self._recent_shares[site] = (
-                decay * recent_share + (1 - decay) * new_counts[site] / new_count
-            )
-            if recent_share < share * (
-                _PRESENT_SHARE_RATIO if site in previous_shares else _ABSENT_SHARE_RATIO
-            ):
-                self.absent_shares[site] = share
+        shares, included_total = counts / total_count, np.nansum(recent_shares[is_included])
+        recent_shares = recent_shares * (recent_total / included_total if included_total else np.nan)
+        recent_shares = np.where(np.isnan(recent_shares), shares, recent_shares)
+        # One round never decides, however large: a site's devices may all miss it.
+        decays = np.exp(-new_count * np.minimum(1 / self.window_tokens, shares / _MIN_EXPECTED_TOKENS))
+        decays = np.maximum(decays, 0.5)
+        recent_shares = decays * recent_shares + (1 - decays) * new_counts / new_count
+        self._recent_shares = np.where(is_included, recent_shares, np.nan)
+        limits = shares * np.where(was_absent, _PRESENT_SHARE_RATIO, _ABSENT_SHARE_RATIO)
+        self.absent_shares = {sites[i]: shares.item(i) for i in np.flatnonzero(self._recent_shares < limits)}
         return new_count
 
     def select_absent_since(self, sites: set[str], earlier_counts: Mapping[str, int]) -> set[str]:
         """Return those of the absent sites that were already absent when token_counts was earlier_counts."""
-        counts = {site: self.token_counts[site] - earlier_counts.get(site, 0) for site in self._recent_shares}
+        pairs = zip(self.token_counts.items(), np.isnan(self._recent_shares).tolist(), strict=True)
+        counts = {site: count - earlier_counts.get(site, 0) for (site, count), is_nan in pairs if not is_nan}
         max_count = _ABSENT_SHARE_RATIO * sum(counts.values())
         return {
             site
@@ -92,8 +93,22 @@ class SiteShares:
     def mark_absent(self, sites: Collection[str]) -> None:
         """Call after the first update_counts, which has no recent tokens to compare with."""
         for site in sites:
-            if share := self._recent_shares.get(site):
-                self.absent_shares[site], self._recent_shares[site] = share, 0.0
+            if (index := self._indexes.get(site)) is not None and self._recent_shares[index] > 0:
+                self.absent_shares[site], self._recent_shares[index] = self._recent_shares.item(index), 0.0
+
+    def _align_sites(self, sites: list[str]) -> tuple[npt.NDArray[np.int64], npt.NDArray[np.float64]]:
+        """Index sites, and return the previous count and the recent share of each."""
+        counts = np.fromiter(self.token_counts.values(), np.int64, len(self.token_counts))
+        if sites == list(self._indexes):
+            return counts, self._recent_shares
+        indexes = np.array([self._indexes.get(site, -1) for site in sites], np.intp)
+        self._indexes = {site: index for index, site in enumerate(sites)}
+        return np.append(counts, 0)[indexes], np.append(self._recent_shares, np.nan)[indexes]
+
+    def _select_sites(self, sites: Collection[str]) -> npt.NDArray[np.bool_]:
+        is_selected = np.zeros(len(self._indexes), bool)
+        is_selected[[self._indexes[site] for site in sites if site in self._indexes]] = True
+        return is_selected
 
 
 class Rehearsal:

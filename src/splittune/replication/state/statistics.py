@@ -7,6 +7,7 @@ with array operations whose results are the same on every CPU (journal/0175).
 
 import copy
 from collections.abc import Sequence, Set
+from itertools import compress
 from typing import Literal
 
 import msgspec
@@ -144,7 +145,7 @@ class TrainingStatistics:
         for index, keys in enumerate(self._site_device_keys.tolist() if revoked_device_keys else ()):
             revoked_count = sum(key in revoked_device_keys for key in keys)
             is_rejected[index] |= 2 * revoked_count > len(keys) - keys.count(0)
-        return {site for site, index in self.site_indexes.items() if is_rejected[index]}
+        return set(compress(self.site_indexes, is_rejected[1:].tolist()))
 
     def add_round(self, records: StepRecords, encoded_observations: Sequence[bytes]) -> None:
         """encoded_observations is in the order of records. It is empty in the logs of release 0.1.0."""

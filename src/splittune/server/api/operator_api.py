@@ -88,6 +88,7 @@ _EXECUTOR = ThreadPoolExecutor(1, "device-ids")
 _MAX_INTEGER = 2**53
 _MAX_SITE_STEPS_PER_SECOND = 1e9
 _RECENT_ACK_COUNT = 20
+_ENCODED_SITE_COUNT = 500  # In one iteration of the event loop.
 _STATUS_INTERVAL_SECONDS = 0.05  # A server that does not serve fetches a peer's status for each call.
 _MONITOR_REQUESTS = {("GET", "/status"), ("GET", "/device")}
 _CONFLICT_MESSAGE = (
@@ -233,7 +234,7 @@ class OperatorApi:
         self._services = services
         self._exports = ExportQueue()
         self._status = SharedCall(lambda: services.status.collect_status(), _STATUS_INTERVAL_SECONDS)
-        self._encoded_status: tuple[PoolStatus, bytes] | None = None
+        self._encoded_status: tuple[PoolStatus, asyncio.Task[bytes]] | None = None
 
     def build_routes(self) -> list[web.RouteDef]:
         sha256_suffix = "/{sha256:[0-9a-f]{64}}"
@@ -294,10 +295,10 @@ class OperatorApi:
         return await self._send_status(request, await self._services.status.collect_local_status())
 
     async def _send_status(self, request: web.Request, status: PoolStatus) -> web.StreamResponse:
-        """Requests that share a collection share its encoding, which blocks the event loop."""
+        """Requests that share a collection share its encoding."""
         if self._encoded_status is None or self._encoded_status[0] is not status:
-            self._encoded_status = status, msgspec.json.encode(status)
-        return await stream_bytes(request, self._encoded_status[1], "application/json")
+            self._encoded_status = status, asyncio.create_task(_encode_status(status))
+        return await stream_bytes(request, await asyncio.shield(self._encoded_status[1]), "application/json")
 
     async def _get_report(self, request: web.Request) -> web.Response:
         return encode_response(self._services.status.reporter.build_report())
@@ -559,3 +560,13 @@ def _parse_query(request: web.Request, query_type: type[_Query]) -> _Query:
         return msgspec.convert(dict(request.query), query_type, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid query: {error}") from error
+
+
+async def _encode_status(status: PoolStatus) -> bytes:
+    sites = []
+    for start in range(0, len(status.sites), _ENCODED_SITE_COUNT):
+        sites.append(
+            msgspec.Raw(msgspec.json.encode(status.sites[start : start + _ENCODED_SITE_COUNT])[1:-1])
+        )
+        await asyncio.sleep(0)
+    return msgspec.json.encode(msgspec.structs.replace(status, sites=sites))

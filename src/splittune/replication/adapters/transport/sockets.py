@@ -58,7 +58,7 @@ async def run_in_thread(function: Callable[[], _Result]) -> _Result:
         except Exception as error:
             result.set_exception(error)
 
-    # `Thread.start` would block the event loop until the scheduler has run the new thread (journal/2060).
+    # `Thread.start` would block the event loop until the scheduler has run the new thread (journal/2061).
     _thread.start_new_thread(run_function, ())
     return await asyncio.wrap_future(result)
 
