@@ -39,11 +39,12 @@ start_process() {  # Arguments: the log's name and the command.
 }
 
 stop_process() {
-    [ -s "$STATE_DIRECTORY/pid" ] || return 0
-    local group=$(cat "$STATE_DIRECTORY/pid")
-    pkill -KILL -P "$group" || true
-    kill -KILL -- "-$group" 2>/dev/null || true
-    sleep 1
+    if [ -s "$STATE_DIRECTORY/pid" ]; then  # A power loss can empty the file.
+        local group=$(cat "$STATE_DIRECTORY/pid")
+        pkill -KILL -P "$group" || true
+        kill -KILL -- "-$group" 2>/dev/null || true
+        sleep 1
+    fi
     rm -rf "$STATE_DIRECTORY"/{pid,data,job,*.jsonl}
 }
 
