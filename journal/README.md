@@ -220,6 +220,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1500 The upload encoding `int14_10`](1500-upload-encoding.md)
 - [1603 Reusing bundle files by their hash](1603-reusing-bundle-files.md)
 - [1740 A Java client for Android](1740-android-client.md)
+- [2063 The Android client's resident memory](2063-the-android-clients-resident-memory.md)
 - [1741 The Android client's tokenizer](1741-android-tokenizer.md)
 - [1800 Completions as a search of a token tree](1800-completions-as-a-tree-search.md)
 - [1801 Limits of the word search](1801-limits-of-the-word-search.md)

@@ -82,6 +82,8 @@ def main() -> None:
     parser.add_argument(
         "--history-steps", type=int, default=4096, help="acks that each client restores first"
     )
+    parser.add_argument("--stored-notes", type=int, default=199_000, help="that the Java client gets last")
+    parser.add_argument("--stored-text", default="鬱", help="repeated in each; the default has 3 tokens")
     arguments = parser.parse_args()
     if not arguments.job_directory.exists():
         prepare_random_job(arguments.job_directory)
@@ -133,6 +135,15 @@ def main() -> None:
             assert pools["java"].payloads[-1].token_count == token_count
         assert pools["java"].payloads == pools["python"].payloads, "the uploads differ"
         assert java.compute_digest() == call_python("compute_digest"), "the digests differ"
+
+        for start in range(0, arguments.stored_notes, 10_000):
+            indexes = range(start, min(start + 10_000, arguments.stored_notes))
+            java.addNotes(
+                {f"{index:020}": f"{index} {arguments.stored_text * 104}"[:104] for index in indexes}
+            )
+        java.train(24)
+        longest_count = max(payload.token_count for payload in pools["java"].payloads[-24:])
+        print(f"full store, steps of up to {longest_count} tokens: {read_peak_megabytes(pids['java'])} MB")
 
 
 if __name__ == "__main__":

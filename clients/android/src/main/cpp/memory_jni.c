@@ -36,6 +36,11 @@ JNI_METHOD(jobject, NativeMemory, mapFile)(JNIEnv* env, jclass type, jstring pat
     return buffer;
 }
 
+JNI_METHOD(void, NativeMemory, releasePages)(JNIEnv* env, jclass type, jobject buffer) {
+    size_t size_bytes = (*env)->GetDirectBufferCapacity(env, buffer);
+    madvise((*env)->GetDirectBufferAddress(env, buffer), size_bytes, MADV_DONTNEED);
+}
+
 JNI_METHOD(void, NativeMemory, unmapBuffer)(JNIEnv* env, jclass type, jobject buffer) {
     munmap((*env)->GetDirectBufferAddress(env, buffer), (*env)->GetDirectBufferCapacity(env, buffer));
 }

@@ -4,6 +4,9 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
+import java.util.List;
+import java.util.concurrent.Future;
 
 /** The tensors of front.safetensors. */
 final class BaseWeights {
@@ -29,9 +32,20 @@ final class BaseWeights {
   }
 
   /**
-   * Returns a view that is not verified again. It serves as the graph's input, and never changes the front.
+   * Like Graph.computePasses, on a view of the file that is not verified again. The graph reads one tensor
+   * after another, so only the last few stay resident beside the front (journal/2063).
    */
-  ByteBuffer mapTensor(Manifest.Tensor tensor) {
+  FloatBuffer computePasses(Graph graph, List<int[]> notes, long seed, double epsilon) throws IOException {
+    Future<?> release = Watchdog.repeatTask(mapping::releaseFilePages);
+    try {
+      return graph.computePasses(this::mapTensor, notes, seed, epsilon);
+    } finally {
+      release.cancel(false);
+      mapping.releaseFilePages();
+    }
+  }
+
+  private ByteBuffer mapTensor(Manifest.Tensor tensor) {
     return mapping.sliceRange((int) getOffset(tensor), tensor.sizeBytes);
   }
 

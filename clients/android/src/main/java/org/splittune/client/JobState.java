@@ -112,13 +112,10 @@ final class JobState {
     long seed = grant.getLong("seed");
     boolean usesBase =
       log.getStepCount() > 0 && seed >= (1 - manifest.getSetting("base_front_fraction")) * Hashes.SEED_COUNT;
-    Graph.Weights weights = usesBase ? bundle.baseWeights::mapTensor : front;
-    FloatBuffer passes = bundle.graph.computePasses(
-      weights,
-      step.inputs,
-      seed,
-      manifest.getSetting("epsilon")
-    );
+    double epsilon = manifest.getSetting("epsilon");
+    FloatBuffer passes = usesBase
+      ? bundle.baseWeights.computePasses(bundle.graph, step.inputs, seed, epsilon)
+      : bundle.graph.computePasses(front, step.inputs, seed, epsilon);
     String encoding = grant.getStrings("encodings").contains(Encodings.INT14_10)
       ? Encodings.INT14_10
       : Encodings.FLOAT16;

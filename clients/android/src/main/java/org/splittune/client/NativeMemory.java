@@ -12,17 +12,20 @@ import java.nio.file.Path;
  */
 final class NativeMemory implements Closeable {
 
+  private final boolean isFile;
   private ByteBuffer buffer; // Null once it is closed.
 
   /** Maps zeros, which take memory only once they are used. */
   NativeMemory(long sizeBytes) throws IOException {
     loadLibrary();
+    isFile = false;
     buffer = mapZeros(checkSize(sizeBytes));
   }
 
   /** Maps a file for reading. The system may evict its pages. */
   NativeMemory(Path path) throws IOException {
     loadLibrary();
+    isFile = true;
     buffer = mapFile(path.toString(), checkSize(Files.size(path)));
   }
 
@@ -45,8 +48,15 @@ final class NativeMemory implements Closeable {
     return Bytes.sliceBuffer(buffer, offset, sizeBytes);
   }
 
+  /** Takes a file's pages out of this process's resident memory. Any thread may read them meanwhile. */
+  synchronized void releaseFilePages() {
+    if (isFile && buffer != null) {
+      releasePages(buffer);
+    }
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     if (buffer != null) {
       unmapBuffer(buffer);
       buffer = null;
@@ -56,6 +66,8 @@ final class NativeMemory implements Closeable {
   private static native ByteBuffer mapZeros(int sizeBytes) throws IOException;
 
   private static native ByteBuffer mapFile(String path, int sizeBytes) throws IOException;
+
+  private static native void releasePages(ByteBuffer buffer);
 
   private static native void unmapBuffer(ByteBuffer buffer);
 }

@@ -23,12 +23,12 @@ final class Watchdog implements Closeable {
   private boolean hasTimedOut;
 
   Watchdog(BooleanSupplier isCancelled) {
-    task = EXECUTOR.scheduleWithFixedDelay(
-      () -> checkSocket(isCancelled.getAsBoolean()),
-      POLL_MILLISECONDS,
-      POLL_MILLISECONDS,
-      TimeUnit.MILLISECONDS
-    );
+    task = repeatTask(() -> checkSocket(isCancelled.getAsBoolean()));
+  }
+
+  /** Runs action, which must not block, every POLL_MILLISECONDS until the result is cancelled. */
+  static ScheduledFuture<?> repeatTask(Runnable action) {
+    return EXECUTOR.scheduleWithFixedDelay(action, POLL_MILLISECONDS, POLL_MILLISECONDS, TimeUnit.MILLISECONDS);
   }
 
   /** Starts a phase of the request, in which activity does not extend totalSeconds. */
