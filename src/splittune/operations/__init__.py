@@ -1,1 +1,1 @@
-"""The operator's client, enrolment, backup, preflight checks and verification."""
+"""The operator's client, enrollment, backup, preflight checks and verification."""

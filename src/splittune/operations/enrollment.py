@@ -53,7 +53,7 @@ def enroll_devices(
     """Write a credential file for each (device id, site) and return the files by device id.
 
     Invalid input raises InvalidInputError before any of them is written. Repeating a call rewrites the same
-    content, so an interrupted enrolment can simply be run again. are_sites_confirmed states that each id
+    content, so an interrupted enrollment can simply be run again. are_sites_confirmed states that each id
     whose site an earlier release did not record keeps that site. client reserves the new ids in the pool.
     """
     for device_id, site in device_sites.items():
