@@ -306,5 +306,6 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
 - [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)
 - [1470 A check of the durability policy and the stored note keys](1470-check-of-the-policy-and-the-note-keys.md)
+- [2102 The manual of 0.4.0, and the checks of the release](2102-the-manual-and-the-release.md)
 - [1604 The order of the tests](1604-the-order-of-the-tests.md)
 - [1748 One-off checks of the Android client and of enrollment](1748-android-and-enrollment-checks.md)

@@ -227,6 +227,7 @@ open when the entry was written. This index marks those that a later entry close
 - [0657 `compare` reported a gap between unequal token counts](0657-compare-with-unequal-tokens.md)
 - [0658 `prepare` failed on a normalized BOS](0658-normalized-bos.md)
 - [2100 `prepare` failed with a very long hub timeout](2100-a-long-hub-timeout-overflowed.md)
+- [2101 Evaluation was slow beside other processes](2101-evaluation-was-slow-beside-other-processes.md)
 - [0659 Untested AMX kernels were on by default](0659-untested-amx-kernels.md). *Superseded by [1430](../1430-no-setting-gives-wrong-scalars.md).*
 - [0660 Numerical tests that were loosened](0660-loosened-numerical-tests.md)
 - [0661 The kernel cache's checksum, and int32 sums](0661-kernel-cache-and-int32-sums.md)

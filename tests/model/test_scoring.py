@@ -14,7 +14,8 @@ from splittune.evaluation.models import load_exported_model
 from splittune.evaluation.options import FullTrainingSettings
 from splittune.job.training_settings import MatrixOptimizer
 from splittune.model.preparation.export import write_model
-from splittune.model.scoring import Score, evaluate_job, load_tokenizer
+from splittune.model.scoring import NoteScorer, Score, evaluate_job, load_tokenizer
+from splittune.model.weight_arrays import load_base_arrays
 from tests.support.jobs import copy_tiny_job
 
 
@@ -48,6 +49,18 @@ def test_every_token_of_a_note_longer_than_the_context_is_scored(tmp_path: Path)
     text = "aisle 7 " * job.load_settings().architecture.max_position_count
 
     assert evaluate_job(job, [text]).token_count == len(load_tokenizer(job).encode_text(text)) + 1
+
+
+def test_totals_do_not_depend_on_the_thread_count(tmp_path: Path) -> None:
+    job, texts = copy_tiny_job(tmp_path / "job"), PickNoteGenerator().generate_notes(0, 200)
+
+    serial_totals, parallel_totals = (
+        NoteScorer.from_job(job, texts, thread_count).compute_totals(load_base_arrays(job))
+        for thread_count in (1, 4)
+    )
+
+    assert serial_totals[:, 2].sum() > 4 * 512  # Every thread has a batch.
+    assert parallel_totals.tolist() == serial_totals.tolist()
 
 
 def test_empty_text_list_is_rejected(tmp_path: Path) -> None:

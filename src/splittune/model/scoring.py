@@ -5,6 +5,8 @@ is split.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Self
 
 import msgspec
@@ -72,9 +74,12 @@ class NoteScorer:
         notes = self._notes if note_indexes is None else [self._notes[index] for index in note_indexes]
         if not notes:
             return np.zeros((0, 3))
-        limit_blas_threads(self._thread_count)
+        # Each thread takes whole batches. BLAS's own threads spin while they wait for each other, which is
+        # several times slower beside other processes (journal/2101).
+        limit_blas_threads(1)
         batches = group_segments((segment for note in notes for segment in note), _BATCH_TOKEN_COUNT)
-        token_rows = [score_tokens(self._architecture, weights, batch) for batch in batches]
+        with ThreadPoolExecutor(self._thread_count) as executor:
+            token_rows = list(executor.map(partial(score_tokens, self._architecture, weights), batches))
         token_counts = [sum(len(segment) - 1 for segment in note) for note in notes]
         note_offsets = np.cumsum([0, *token_counts[:-1]])
         totals: NoteTotals = np.add.reduceat(np.concatenate(token_rows), note_offsets)
@@ -92,8 +97,9 @@ def score_tokens(
         np.concatenate([segment[1:] for segment in segments]),
     )
     logits -= logits.max(1, keepdims=True)
-    losses = np.log(np.exp(logits).sum(1)) - logits[np.arange(len(labels)), labels]
-    return np.stack([losses, logits.argmax(1) == labels, np.ones(len(labels))], 1)
+    label_logits, is_correct = logits[np.arange(len(labels)), labels], logits.argmax(1) == labels
+    losses = np.log(np.exp(logits, out=logits).sum(1)) - label_logits
+    return np.stack([losses, is_correct, np.ones(len(labels))], 1)
 
 
 def evaluate_job(
