@@ -95,7 +95,7 @@ def score_suggestions(
 
 def score_word_list(word_list: WordList, texts: Sequence[str]) -> SuggestionScore:
     """Score word_list as a plain frequency list."""
-    rank_words = functools.cache(functools.partial(word_list.rank_words, uses_context=False))
+    rank_words = functools.cache(functools.partial(word_list.rank_words, is_plain=True))
     typists = [Typist(split_words(text)) for text in texts]
     for typist in typists:
         for _, prefix in typist.iterate_texts():

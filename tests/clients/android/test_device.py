@@ -349,9 +349,12 @@ def test_completion_equals_that_of_the_python_client(open_device, pool, tmp_path
         device.complete("~" * 300, 32, 600)
 
 
-@pytest.mark.parametrize("text", ["", "pallet ", "aisle 4 pa", "größe", " short  p", "~" * 300 + " p"])
+@pytest.mark.parametrize(
+    "text", ["", "pallet ", "aisle 4 pa", "PALLET PA", "Grö", "größe", " short  p", "~" * 300 + " p"]
+)
 def test_suggestions_equal_those_of_the_python_client(open_device, pool, tmp_path, text):
     notes = ["pallet damaged", "aisle 4 pallet", "pallet packed", "short pick", "4 pairs", "pallet damaged"]
+    notes += ["Pallet PAINTED", "GRÖSSE", "größer"]
     pool.predicted_words = [Candidate(probability=0.6, text="llet"), Candidate(probability=0.15, text="x")]
     device = open_device(notes=notes)
     with Device(pool.urls, pool.credential, tmp_path / "python", notes) as python_device:

@@ -44,11 +44,23 @@ def test_word_list_prefers_the_successors_of_the_previous_word():
     assert word_list.rank_words("pick", 3) == word_list.rank_words(".*", 3) == []
 
 
+def test_word_list_converts_words_to_the_typed_case():
+    word_list = WordList(["wet pipe", "PICK", "Pile", "straße", "ΟΔΟΣΤ"])
+    assert dict(word_list.rank_words("x PI", 3)) == pytest.approx(
+        {"PICK": 4 / 6, "PILE": 1 / 6, "PIPE": 1 / 6}
+    )
+    assert [word for word, _ in word_list.rank_words("WET Pi", 3)] == ["Pile", "Pipe", "Pick"]
+    assert word_list.rank_words("PI", 3, is_plain=True) == [("PICK", 1.0)]
+    assert word_list.rank_words("p", 3) == [("pipe", 1.0)]
+    assert word_list.rank_words("Str", 3) == [("Straße", 1.0)] and word_list.rank_words("STRAS", 3) == []
+    assert word_list.rank_words("ΟΔΟΣ", 3) == [("ΟΔΟΣΤ", 1.0)]
+
+
 def test_suggestions_mix_the_model_with_the_notes(device):
     result = device.suggest("short pi", timeout_seconds=None)
 
     assert (result.source, result.version, result.reason) == ("model", 0, "")
-    assert dict(result.words) == pytest.approx({"pile": 0.6, "pick": 0.2625, "pipe": 0.03125})
+    assert dict(result.words) == pytest.approx({"pile": 1.6 / 3, "pick": 0.95 / 3, "pipe": 0.125 / 3})
     assert dict(device.suggest("zz", 1, None).words) == {"zzle": 0.8}
 
 

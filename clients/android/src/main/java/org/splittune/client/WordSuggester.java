@@ -2,8 +2,10 @@ package org.splittune.client;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -18,11 +20,14 @@ final class WordSuggester {
   private static final int MAX_LISTED_CHARACTER_COUNT = 500_000; // Of the newest notes.
   private static final int MAX_WORD_TOKEN_COUNT = 16;
   private static final double PRIOR_COUNT = 2;
-  private static final double LIST_WEIGHT = 0.25;
+  private static final double LIST_WEIGHT = 1.0 / 3;
+  private static final int SAME_CASE_WEIGHT = 4; // Of an occurrence. One with another case has 1.
+  private static final int MIN_RECASED_LENGTH = 2;
 
   private final String text; // Without surrounding whitespace.
   private final boolean endsWithSpace;
   private final String prefix; // The typed characters of the word.
+  private final String upperPrefix;
   private final int count;
   private final Map<String, Double> listedWords;
   private TreeSearch search;
@@ -33,6 +38,7 @@ final class WordSuggester {
     this.count = count;
     List<String> words = splitWords(text);
     prefix = endsWithSpace || words.isEmpty() ? "" : words.remove(words.size() - 1);
+    upperPrefix = prefix.toUpperCase(Locale.ROOT);
     listedWords = rankListedWords(notes, words.isEmpty() ? "" : words.get(words.size() - 1));
   }
 
@@ -78,28 +84,43 @@ final class WordSuggester {
 
   private Map<String, Double> rankListedWords(List<Note> notes, String previousWord) {
     Map<String, Double> scores = new TreeMap<>();
-    List<String> successors = new ArrayList<>();
-    int matchCount = 0;
+    Map<String, Integer> successorCounts = new HashMap<>();
+    String previousKey = previousWord.toUpperCase(Locale.ROOT);
     for (int index = notes.size() - 1, size = 0; index >= 0 && size < MAX_LISTED_CHARACTER_COUNT; index--) {
       size += notes.get(index).text.length();
       String previous = "";
-      for (String word : splitWords(notes.get(index).text)) {
-        if (word.startsWith(prefix)) {
-          matchCount++;
-          scores.merge(word, 1.0, Double::sum);
-          if (previous.equals(previousWord)) {
-            successors.add(word);
+      for (String listedWord : splitWords(notes.get(index).text)) {
+        boolean hasSameCase = listedWord.startsWith(prefix);
+        String word = hasSameCase ? listedWord : convertCase(listedWord);
+        if (word != null) {
+          int weight = hasSameCase ? SAME_CASE_WEIGHT : 1;
+          scores.merge(word, (double) weight, Double::sum);
+          if (previous.toUpperCase(Locale.ROOT).equals(previousKey)) {
+            successorCounts.merge(word, weight, Integer::sum);
           }
         }
-        previous = word;
+        previous = listedWord;
       }
     }
-    double total = PRIOR_COUNT + successors.size();
-    double weight = PRIOR_COUNT / Math.max(1, matchCount);
-    scores.replaceAll((word, wordCount) -> weight * wordCount / total);
-    successors.forEach(word -> scores.merge(word, 1 / total, Double::sum));
+    double priorCount = SAME_CASE_WEIGHT * PRIOR_COUNT;
+    double scale = priorCount / Math.max(1, scores.values().stream().mapToDouble(Double::doubleValue).sum());
+    double total = priorCount + successorCounts.values().stream().mapToInt(Integer::intValue).sum();
+    scores.replaceAll((word, wordCount) -> (scale * wordCount + successorCounts.getOrDefault(word, 0)) / total);
     scores.remove(prefix);
     return selectBestWords(scores);
+  }
+
+  /** Returns word as it would continue the prefix, or null if its start differs by more than the case. */
+  private String convertCase(String word) {
+    int length = prefix.length();
+    if (prefix.codePointCount(0, length) < MIN_RECASED_LENGTH || word.length() < length) {
+      return null;
+    }
+    if (!word.substring(0, length).toUpperCase(Locale.ROOT).equals(upperPrefix)) {
+      return null;
+    }
+    String rest = word.substring(length);
+    return prefix + (prefix.equals(upperPrefix) ? rest.toUpperCase(Locale.ROOT) : rest.toLowerCase(Locale.ROOT));
   }
 
   private Map<String, Double> selectBestWords(Map<String, Double> scores) {
