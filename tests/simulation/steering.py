@@ -1,6 +1,7 @@
 """An operator who changes the learning rate and reverts, with retries on any server, as the commands do."""
 
 import asyncio
+import itertools
 from contextlib import suppress
 
 from splittune.protocol.checkpoint_catalog import SavedCheckpoint
@@ -16,6 +17,7 @@ from splittune.replication.interface import PoolUnavailableError
 from tests.simulation.ports import RATE_NAME, build_replacement
 
 _ATTEMPT_TIMEOUT_SECONDS = 5
+_PREPARATION_TIMEOUT_SECONDS = 0.1
 
 
 class Operator:
@@ -25,6 +27,7 @@ class Operator:
         self.acked_reverts = []
         self._simulation = simulation
         self._saved_weights = {}  # By sha256. These stand for the checkpoint files.
+        self._entry_keys = itertools.count()
 
     async def steer_forever(self):
         """Deleting the checkpoints leaves only the log to repeat a revert."""
@@ -72,6 +75,7 @@ class Operator:
             if process and process.info == info and info != omitted:
                 updates = list(map(build_replacement, self._saved_weights[checkpoint.sha256]))
                 process.member.replacements[checkpoint.sha256] = updates
+                await self._prepare_entry(process, updates)
         command = RevertWeights(checkpoint, undo_checkpoint, status.epoch, after_version=after_version)
         self._send_duplicate(command)
         await member.execute_command(command)
@@ -92,6 +96,12 @@ class Operator:
         assert [change.value for change in ledger.setting_changes[: len(values)]] == values
         assert len(ledger.setting_changes) <= len(values) + 1
         self._simulation.fault_counts.update(reverts=len(ledger.reverts), settings=len(values))
+
+    async def _prepare_entry(self, process, updates):
+        """After a failure or a timeout, the round writes the whole entry."""
+        task = process.create_task(process.member.prepare_log_entry(str(next(self._entry_keys)), updates))
+        task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.wait([task], timeout=_PREPARATION_TIMEOUT_SECONDS)
 
     async def _save_checkpoint(self, member, name_prefix=""):
         await member.wait_until_current()

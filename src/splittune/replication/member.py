@@ -2,9 +2,10 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 
+from splittune.common.buffers import Buffer
 from splittune.common.concurrency import ChangeSignal, cancel_tasks, run_until_first
 from splittune.engine.interface import Trainer
 from splittune.job.pool_settings import get_max_logged_round_count
@@ -17,7 +18,7 @@ from splittune.replication.cluster.pool_view import PoolView
 from splittune.replication.context import MemberContext
 from splittune.replication.exchange.timeline import RoundTracer
 from splittune.replication.formats.history_files import HistoryFiles
-from splittune.replication.formats.pool_record import LostCommitError
+from splittune.replication.formats.pool_record import LEDGER_PART, LostCommitError, get_part_blob_name
 from splittune.replication.formats.round_log import RoundLog
 from splittune.replication.history.step_history import StepHistory
 from splittune.replication.interface import (
@@ -187,6 +188,18 @@ class Member:
     async def check_directory(self) -> None:
         """Raise OSError unless the data directory is one that this member has accepted."""
         await self._context.disk.check_marker()
+
+    async def prepare_log_entry(self, key: str, updates: Sequence[Buffer]) -> None:
+        """See `RoundLog.prepare_blobs`. Of each tile's update, it writes those that this member holds."""
+        context = self._context
+        parts = context.view.record.list_held_parts(
+            context.info.member_id, context.replica.trainer.tile_sizes
+        )
+        if blobs := {get_part_blob_name(part): updates[part] for part in parts if part != LEDGER_PART}:
+            await context.log.prepare_blobs(key, blobs)
+
+    async def delete_prepared_entry(self, key: str) -> None:
+        await self._context.log.delete_prepared_blobs(key)
 
     def set_checkpoint_probe(self, list_versions: Callable[[], frozenset[int]]) -> None:
         """Register a fast call for the checkpoints with a durable local copy. Joining can depend on them."""

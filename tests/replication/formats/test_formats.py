@@ -13,6 +13,7 @@ from splittune.common.errors import InvalidInputError
 from splittune.replication.adapters.disk import DirectoryDisk
 from splittune.replication.formats import blob_file
 from splittune.replication.formats.blob_file import BlobFile, UnsupportedFormatError, write_blob_file
+from splittune.replication.formats.round_log import EntryKind, LogEntry, RoundLog
 from tests.simulation.ports import DiskImage, SimulatedDisk
 
 BLOBS = {"first": b"alpha" * 5, "empty": b"", "second": b"beta" * 9}
@@ -25,6 +26,7 @@ def disk(request, tmp_path):
             rng=random.Random(0),
             check_alive=lambda: None,
             reach_point=lambda _: None,
+            simulation=SimpleNamespace(check_committed=lambda *_: None),
             sleep=lambda _: asyncio.sleep(0),
         )
         yield SimulatedDisk(process, DiskImage())
@@ -139,3 +141,50 @@ def test_later_format_version_is_refused(disk, monkeypatch):
 
     with pytest.raises(UnsupportedFormatError, match="format_version=4"):
         asyncio.run(BlobFile.open(disk, "file"))
+
+
+ENTRY = LogEntry(EntryKind.ROUND, 1, 7)
+
+
+def test_entry_takes_prepared_blobs_only_if_it_has_all_of_them(disk):
+    async def check_log():
+        log, other_entry = RoundLog(disk), ENTRY._replace(version=6)
+        await log.prepare_blobs("key", {"second": BLOBS["second"]})
+        assert await log.list_entries() == [] and await read_blobs(disk, "prepared-key") == {}
+        for blobs in ({"first": b"a"}, {"second": b"a"}, {"second": BLOBS["second"].upper()}):
+            await log.write_entry(other_entry, blobs)
+            assert await read_blobs(disk, other_entry.file_name) == blobs
+            await log.delete_entry(other_entry)
+        await log.delete_partial_files(())
+
+        await log.write_entry(ENTRY, BLOBS)
+        await log.delete_prepared_blobs("key")
+
+        assert await read_blobs(disk, ENTRY.file_name) == BLOBS
+        assert (await log.open_entry(ENTRY)).format_version == 2
+        assert list(await disk.list_sizes()) == [ENTRY.file_name]
+
+    asyncio.run(check_log())
+
+
+@pytest.mark.parametrize("event", ["expiry", "restart", "deletion", "truncation"])
+def test_entry_is_whole_after_its_prepared_blobs_are_lost(disk, event):
+    async def check_log():
+        log = RoundLog(disk)
+        await log.prepare_blobs("key", {"second": BLOBS["second"]})
+        if event == "expiry":
+            await log.delete_prepared_blobs("key")
+        elif event == "restart":
+            log = RoundLog(disk)
+            await log.delete_partial_files(())
+        else:
+            await disk.delete("prepared-key")
+        assert await disk.list_sizes() == {}
+        if event == "truncation":
+            await disk.write("prepared-key", 0, [b"short"])
+
+        await log.write_entry(ENTRY, BLOBS)
+
+        assert await read_blobs(disk, ENTRY.file_name) == BLOBS
+
+    asyncio.run(check_log())

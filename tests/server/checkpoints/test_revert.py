@@ -54,6 +54,7 @@ def test_revert_restores_both_kinds_of_weights_and_can_be_undone(pool, operator,
     after = operator.get_version()
     revert = after.reverts[-1]
     assert read_weights(operator) == good_weights != bad_weights
+    assert not [path for server in pool.servers for path in server.data_directory.glob("prepared-*")]
     assert before.version == revert.undo_version < revert.version < after.version
     assert before.step_count == revert.step_count == after.step_count
     assert f"--checkpoint {revert.undo_version}`" in output and "pinned" not in output

@@ -26,6 +26,7 @@ _PREFIX = struct.Struct("<8sII")
 _HEADER_SIZE_BYTES = _PREFIX.size + 16
 _MAX_INDEX_SIZE_BYTES = 1 << 26
 _INDEX_LOCATION = struct.Struct("<QQ16s")
+_STREAM_DATA_OFFSET = _HEADER_SIZE_BYTES + _INDEX_LOCATION.size
 _MAX_INLINE_CHECKSUM_BYTES = 16 << 20  # About 1 ms, which is less than a thread waits for the GIL.
 _VERIFIED_BLOB_COUNT = 32  # In one call of the disk.
 _WRITE_SIZE_BYTES = 4 << 20
@@ -71,26 +72,64 @@ async def write_blob_file(
 
 async def stream_blob_file(disk: Disk, name: str, blobs: AsyncIterable[tuple[str, Buffer]]) -> None:
     """Like write_blob_file, with only a few megabytes of (blob name, blob) pairs in memory at a time."""
-    index: _Index = {}
-    batch: dict[str, Buffer] = {}
-    offset = synced_offset = batch_bytes = 0
-    data_offset = _HEADER_SIZE_BYTES + _INDEX_LOCATION.size
-    await disk.write(name, 0, [bytes(data_offset)])  # Invalidates any earlier content.
+    stream = await BlobStream.create(disk, name)
     async for blob_name, blob in blobs:
-        batch[blob_name], batch_bytes = blob, batch_bytes + len(blob)
-        if batch_bytes >= _WRITE_SIZE_BYTES:
-            await disk.write(name, data_offset + offset, list(batch.values()))
-            offset, batch, batch_bytes = await _extend_index(index, offset, batch), {}, 0
-            if offset - synced_offset >= _SYNC_INTERVAL_BYTES:
-                await sync_blob_file(disk, name)
-                synced_offset = offset
-    index_offset = await _extend_index(index, offset, batch)
-    encoded_index = msgspec.msgpack.encode(index)
-    await disk.write(name, data_offset + offset, [*batch.values(), encoded_index])
-    await sync_blob_file(disk, name)  # So a valid header shows that no blob is torn.
-    location = _INDEX_LOCATION.pack(index_offset, len(encoded_index), compute_checksum(encoded_index))
-    await disk.write(name, 0, [_encode_header(2, location)])
-    await sync_blob_file(disk, name)
+        await stream.append_blob(blob_name, blob)
+    await stream.finish_file()
+
+
+class BlobStream:
+    """Writes a file of format version 2, which has no readable blob before `finish_file`."""
+
+    def __init__(self, disk: Disk, name: str) -> None:
+        self.name = name
+        self._disk = disk
+        self._index: _Index = {}
+        self._batch: dict[str, Buffer] = {}
+        self._batch_bytes = self._offset = self._synced_offset = 0
+
+    @classmethod
+    async def create(cls, disk: Disk, name: str) -> "BlobStream":
+        await disk.write(name, 0, [bytes(_STREAM_DATA_OFFSET)])  # Invalidates any earlier content.
+        return cls(disk, name)
+
+    async def append_blob(self, blob_name: str, blob: Buffer) -> None:
+        self._batch[blob_name], self._batch_bytes = blob, self._batch_bytes + len(blob)
+        if self._batch_bytes >= _WRITE_SIZE_BYTES:
+            await self._write_batch()
+            if self._offset - self._synced_offset >= _SYNC_INTERVAL_BYTES:
+                await self.sync_blobs()
+
+    async def sync_blobs(self) -> None:
+        await self._write_batch()
+        await sync_blob_file(self._disk, self.name)
+        self._synced_offset = self._offset
+
+    async def list_missing_names(self, blobs: Mapping[str, Buffer]) -> list[str] | None:
+        """Return what the synced file lacks of blobs, or None if it has other blobs or has lost any."""
+        if any(name not in blobs or len(blobs[name]) != size for name, (_, size, _) in self._index.items()):
+            return None
+        checksums = await compute_checksums([blobs[name] for name in self._index])
+        is_equal = checksums == [checksum for _, _, checksum in self._index.values()]
+        is_whole = (await self._disk.list_sizes()).get(self.name) == _STREAM_DATA_OFFSET + self._offset
+        return [name for name in blobs if name not in self._index] if is_equal and is_whole else None
+
+    async def finish_file(self) -> None:
+        """Return once the file is durable."""
+        disk, name = self._disk, self.name
+        index_offset = await _extend_index(self._index, self._offset, self._batch)
+        encoded_index = msgspec.msgpack.encode(self._index)
+        await disk.write(name, _STREAM_DATA_OFFSET + self._offset, [*self._batch.values(), encoded_index])
+        await sync_blob_file(disk, name)  # So a valid header shows that no blob is torn.
+        location = _INDEX_LOCATION.pack(index_offset, len(encoded_index), compute_checksum(encoded_index))
+        await disk.write(name, 0, [_encode_header(2, location)])
+        await sync_blob_file(disk, name)
+
+    async def _write_batch(self) -> None:
+        if batch := self._batch:
+            await self._disk.write(self.name, _STREAM_DATA_OFFSET + self._offset, list(batch.values()))
+            self._offset = await _extend_index(self._index, self._offset, batch)
+            self._batch, self._batch_bytes = {}, 0
 
 
 async def _extend_index(index: _Index, offset: int, blobs: Mapping[str, Buffer]) -> int:

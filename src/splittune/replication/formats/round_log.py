@@ -5,13 +5,15 @@ with the same pair holds each of its parts at the version from which that round 
 """
 
 import re
-from collections.abc import AsyncIterable, Container, Iterable, Mapping
+from collections.abc import AsyncIterable, Container, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from enum import StrEnum
 from typing import Final, NamedTuple
 
 from splittune.common.buffers import Buffer
 from splittune.replication.formats.blob_file import (
     BlobFile,
+    BlobStream,
     stream_blob_file,
     sync_blob_file,
     write_blob_file,
@@ -23,6 +25,7 @@ _IDENTITY_NAME = "identity"
 # Of the identity file. Releases before 0.4.0 refuse it; they would take tagged history rows for damage.
 _DIRECTORY_FORMAT_VERSION: Final = 3
 _PARTIAL_PREFIX = "partial-"  # Of the file that is about to replace an entry.
+_PREPARED_PREFIX = "prepared-"  # Of a file with blobs that an entry is expected to have.
 _PROBE_NAME = "probe"
 _PROBE_SIZE_BYTES = 1 << 16
 
@@ -63,10 +66,51 @@ class RoundLog:
     def __init__(self, disk: Disk) -> None:
         self.needs_identity_write = False
         self._disk = disk
+        self._prepared_streams: dict[str, BlobStream] = {}  # By file name, until an entry takes one.
+        self._open_prepared_names: set[str] = set()  # Of the files that are being written.
+
+    async def prepare_blobs(self, key: str, blobs: Mapping[str, Buffer]) -> None:
+        """Write blobs in advance, so that an entry that has all of them writes only its others.
+
+        They belong to no entry until then, and a restart discards them. key must be unique.
+        """
+        with self._keep_prepared_file(name := _PREPARED_PREFIX + key):
+            try:
+                stream = await BlobStream.create(self._disk, name)
+                for blob_name, blob in blobs.items():
+                    await stream.append_blob(blob_name, blob)
+                await stream.sync_blobs()
+            except Exception:
+                await self._disk.delete(name)
+                raise
+            self._prepared_streams[name] = stream
+
+    async def delete_prepared_blobs(self, key: str) -> None:
+        """Also after a cancelled `prepare_blobs`. Do nothing if an entry has taken them."""
+        name = _PREPARED_PREFIX + key
+        if self._prepared_streams.pop(name, None) or name not in self._open_prepared_names:
+            await self._disk.delete(name)
 
     async def write_entry(self, entry: LogEntry, blobs: Mapping[str, Buffer]) -> None:
         """Return once the entry is durable."""
+        for name, stream in list(self._prepared_streams.items()):
+            with self._keep_prepared_file(name):
+                missing_names = await stream.list_missing_names(blobs)
+                if missing_names is not None and self._prepared_streams.pop(name, None):
+                    for blob_name in missing_names:
+                        await stream.append_blob(blob_name, blobs[blob_name])
+                    await stream.finish_file()
+                    await self._disk.rename_file(name, entry.file_name)
+                    return await self.sync_entry(entry)
         await write_blob_file(self._disk, entry.file_name, blobs)
+
+    @contextmanager
+    def _keep_prepared_file(self, name: str) -> Iterator[None]:
+        self._open_prepared_names.add(name)
+        try:
+            yield
+        finally:
+            self._open_prepared_names.remove(name)
 
     async def stream_entry(self, entry: LogEntry, blobs: AsyncIterable[tuple[str, Buffer]]) -> None:
         """Like write_entry, for (blob name, blob) pairs that need not fit in memory.
@@ -89,11 +133,16 @@ class RoundLog:
             await self._disk.sync(entry.file_name)
 
     async def delete_partial_files(self, open_entries: Container[LogEntry]) -> None:
-        """Delete what interrupted replacements have left. open_entries are those still being written."""
-        names = [name for name in await self._disk.list_sizes() if name.startswith(_PARTIAL_PREFIX)]
-        for entry in parse_entry_names(name.removeprefix(_PARTIAL_PREFIX) for name in names):
+        """Delete what interrupted or unused writes have left. open_entries are those still being written."""
+        names = await self._disk.list_sizes()
+        partial_names = (name for name in names if name.startswith(_PARTIAL_PREFIX))
+        for entry in parse_entry_names(name.removeprefix(_PARTIAL_PREFIX) for name in partial_names):
             if entry not in open_entries:
                 await self._disk.delete(_PARTIAL_PREFIX + entry.file_name)
+        for name in names:
+            is_in_use = name in self._prepared_streams or name in self._open_prepared_names
+            if name.startswith(_PREPARED_PREFIX) and not is_in_use:
+                await self._disk.delete(name)
 
     async def sync_entry(self, entry: LogEntry) -> None:
         await sync_blob_file(self._disk, entry.file_name)

@@ -1,13 +1,16 @@
 """Makes a kept checkpoint's weights the pool's next version (journal/1821).
 
-Every member first converts its own verified copy into a round's updates, while training continues. One round
-without steps then logs and applies them like any others, so no later recovery needs the checkpoint. Only that
-round's commit changes the replicated state, so a failure before it leaves no trace.
+Every member first converts its own verified copy into a round's updates, and writes its share of them to its
+log's disk, while training continues. One round without steps then logs and applies them like any others, so
+no later recovery needs the checkpoint. Only that round's commit changes the replicated state, so a failure
+before it leaves no trace.
 """
 
 import asyncio
+import contextlib
 import itertools
 import mmap
+import uuid
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -53,7 +56,8 @@ class Reverter:
         self._shapes = shapes
         self._timeout_seconds = timeout_seconds
         self._revert_lock, self._preparation_lock = asyncio.Lock(), asyncio.Lock()
-        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}  # By the checkpoint's sha256.
+        self._expiry_tasks: dict[str, asyncio.Task[None]] = {}  # By the checkpoint's sha256, like the next.
+        self._entry_keys: dict[str, str] = {}  # Of the prepared log entries.
 
     async def revert_weights(self, checkpoint_version: int, after_version: int) -> Revert:
         """Return the revert to checkpoint_version that follows after_version, and commit it if there is none.
@@ -75,24 +79,38 @@ class Reverter:
 
     async def prepare_replacements(self, sha256: str) -> None:
         """Give the member the updates that restore a checkpoint, until a round takes them or they expire."""
-        store, replacements = self._store, self._member.replacements
+        replacements = self._member.replacements
         async with self._preparation_lock:
             if sha256 not in replacements:
-                # For the updates' file, the log entry, and a copy of the checkpoint that the revert saves.
-                await store.check_log_space(3 * store.checkpoint_bytes)
-                async with store.export_saved(sha256) as source_path, store.create_temporary_path() as path:
-                    try:
-                        updates = await run_disk_call(
-                            self._member, self._map_updates, source_path, sha256, path
-                        )
-                    except DamagedFileError as error:  # The next attempt replaces the copy.
-                        raise PoolUnavailableError(str(error)) from error
-                replacements[sha256] = updates
-            if timer := self._expiry_timers.get(sha256):
-                timer.cancel()
-            self._expiry_timers[sha256] = asyncio.get_running_loop().call_later(
-                UNCOMMITTED_LIFETIME * self._timeout_seconds, replacements.pop, sha256, None
-            )
+                replacements[sha256] = await self._prepare_updates(sha256)
+            if task := self._expiry_tasks.get(sha256):
+                task.cancel()
+            self._expiry_tasks[sha256] = asyncio.create_task(self._expire_replacements(sha256))
+
+    async def _prepare_updates(self, sha256: str) -> list[Buffer]:
+        store = self._store
+        await self._delete_entry(sha256)  # A round may have taken the updates, and then aborted.
+        # For the updates' file, the log entry, and a copy of the checkpoint that the revert saves.
+        await store.check_log_space(3 * store.checkpoint_bytes)
+        async with store.export_saved(sha256) as source_path, store.create_temporary_path() as path:
+            try:
+                updates = await run_disk_call(self._member, self._map_updates, source_path, sha256, path)
+            except DamagedFileError as error:  # The next attempt replaces the copy.
+                raise PoolUnavailableError(str(error)) from error
+        key = self._entry_keys[sha256] = uuid.uuid4().hex
+        await self._member.prepare_log_entry(key, updates)
+        return updates
+
+    async def _expire_replacements(self, sha256: str) -> None:
+        await asyncio.sleep(UNCOMMITTED_LIFETIME * self._timeout_seconds)
+        async with self._preparation_lock:
+            self._member.replacements.pop(sha256, None)
+            await self._delete_entry(sha256)
+
+    async def _delete_entry(self, sha256: str) -> None:
+        if key := self._entry_keys.pop(sha256, None):
+            with contextlib.suppress(OSError):  # The log's next truncation deletes it.
+                await self._member.delete_prepared_entry(key)
 
     def _map_updates(self, source_path: Path, sha256: str, path: Path) -> list[Buffer]:
         """The updates are as large as the weights and their average, so they stay in the page cache."""
