@@ -16,3 +16,5 @@ The weight is 0.25. The plain list's first word is right for 68.6%.
 
 Offline, counts after the previous word are added to the list, which counts as 2 occurrences. On a quarter of the held-out notes, that raises the keystrokes saved from 46.8% to 56.1% with all
 notes, and from 30.5% to 32.6% with 300. Values from 0.5 to 8 differ by less than 0.1.
+
+[2041](2041-the-ceiling-of-suggestions.md) revises the weights on a validation split, and corrects the bound above.

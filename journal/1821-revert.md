@@ -45,6 +45,8 @@ Only the chosen ones were built.
 
 ## The pause
 
+[2042](2042-writing-a-revert-in-advance.md) has since moved the log's write out of it.
+
 `benchmarks.pool.revert_pause` with the load generator. The servers, three etcd members and the fleet shared four cores, and the machine's load average was 27 to 90 on
 32 cores, with other writers on its disk. An interval is the time between the first acks of two rounds. The target is two rounds.
 

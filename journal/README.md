@@ -93,6 +93,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1380 Generations of checkpoints](1380-generations-of-checkpoints.md)
 - [1820 Changing settings in a running pool](1820-live-settings.md)
 - [1821 Reverting to a checkpoint](1821-revert.md)
+- [2042 Writing a revert in advance](2042-writing-a-revert-in-advance.md)
 - [1822 The size of `replication/`](1822-the-size-of-replication.md)
 - [1660 Relayed heartbeats, and joins that share an epoch](1660-relayed-heartbeats.md)
 - [2061 Starting 96 servers on one machine](2061-starting-96-servers.md)
@@ -227,6 +228,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1802 Suggestions against a frequency list](1802-suggestions-and-the-frequency-list.md)
 - [1803 The latency of a suggestion](1803-the-latency-of-a-suggestion.md)
 - [2040 Why the thread of completions saturated](2040-why-the-completions-thread-saturated.md)
+- [2041 The ceiling of suggestions](2041-the-ceiling-of-suggestions.md)
 
 ## Models, notes and exports
 
