@@ -88,7 +88,7 @@ class RoundLog:
     async def delete_prepared_blobs(self, key: str) -> None:
         """Also after a cancelled `prepare_blobs`. Do nothing if an entry has taken them."""
         name = _PREPARED_PREFIX + key
-        if self._prepared_streams.pop(name, None) or name not in self._open_prepared_names:
+        if self._prepared_streams.pop(name, None) is not None or name not in self._open_prepared_names:
             await self._disk.delete(name)
 
     async def write_entry(self, entry: LogEntry, blobs: Mapping[str, Buffer]) -> None:
@@ -96,7 +96,7 @@ class RoundLog:
         for name, stream in list(self._prepared_streams.items()):
             with self._keep_prepared_file(name):
                 missing_names = await stream.list_missing_names(blobs)
-                if missing_names is not None and self._prepared_streams.pop(name, None):
+                if missing_names is not None and self._prepared_streams.pop(name, None) is not None:
                     for blob_name in missing_names:
                         await stream.append_blob(blob_name, blobs[blob_name])
                     await stream.finish_file()
