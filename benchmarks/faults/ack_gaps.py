@@ -18,14 +18,16 @@ from splittune.protocol.events import AckEvent, read_events
 
 _BASELINE_SECONDS = _LATENCY_WINDOW_SECONDS = 10.0
 _ON_TIME_SECONDS = 2.0
+_MIN_ROUND_GAP_SECONDS = 0.2  # Acks that are closer count as one round's.
 _THROUGHPUT_WINDOW_SECONDS = 3.0
 
 
 def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -> list[dict[str, object]]:
     """Return the figures of each (name, time) in faults, over the interval until the next one.
 
-    max_ack_gap_seconds is the longest time without any ack. throughput_recovery_seconds ends when, after
-    that gap, a 3 s window has first had 90% of the rate before the first fault, so it is at least 3.
+    max_ack_gap_seconds is the longest time without any ack, from the last one before the fault on.
+    throughput_recovery_seconds ends when, after that gap, a 3 s window has first had 90% of the rate before
+    the first fault, so it is at least 3.
     min_on_time_fraction is that of the worst 10 s, among the acked steps. Skipped ones lower the rate.
     """
     events = (event for path in list_event_logs(run_directory) for event in read_events(path))
@@ -50,10 +52,11 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
     results = []
     for (name, start_time), end_time in zip(faults, end_times, strict=True):
         is_inside = (times > start_time) & (times <= end_time)
-        ack_times = np.concatenate([[start_time], times[is_inside], [end_time]])
+        previous_time = times[times <= start_time].max(initial=min(times[0], start_time))
+        ack_times = np.concatenate([[previous_time], times[is_inside], [end_time]])
         gaps = np.diff(ack_times)
         # A gap shorter than a second is an ordinary round, and may be anywhere in the interval.
-        gap_start_time = ack_times[gaps.argmax()] if gaps.max() > 1 else start_time
+        gap_start_time = max(ack_times[gaps.argmax()], start_time) if gaps.max() > 1 else start_time
         window_ends = np.arange(gap_start_time + _THROUGHPUT_WINDOW_SECONDS, end_time, 0.05)
         recovered_ends = window_ends[
             compute_rates(window_ends, _THROUGHPUT_WINDOW_SECONDS) >= 0.9 * baseline_rate
@@ -64,6 +67,9 @@ def measure_recovery(run_directory: Path, faults: Sequence[tuple[str, float]]) -
             {
                 "fault": name,
                 "max_ack_gap_seconds": round(gaps.max(), 2),
+                "mean_round_gap_seconds": round(
+                    gaps.sum() / max(1, np.sum(gaps > _MIN_ROUND_GAP_SECONDS)), 2
+                ),
                 "gap_start_seconds": round(ack_times[gaps.argmax()] - start_time, 2),
                 "throughput_recovery_seconds": round(recovered_ends[0] - start_time, 2)
                 if len(recovered_ends)

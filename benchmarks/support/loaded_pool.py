@@ -29,6 +29,8 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--job-directory", type=Path, help="default: the tests' tiny model")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--threads", type=int, default=1, help="of each server")
+    parser.add_argument("--pin-servers", action="store_true", help="give each server --threads cores")
+    parser.add_argument("--trace-directory", type=Path, help="for the servers' traces and logs")
     parser.add_argument("--zones", type=int, default=1)
     parser.add_argument("--etcd-cores", type=int, default=0, help="that no server uses")
     parser.add_argument("--devices", type=int, default=100)
@@ -84,9 +86,31 @@ def open_pool(arguments: argparse.Namespace) -> Iterator[tuple[Path, EtcdCluster
             etcd_endpoints=etcd.endpoints,
             is_temporary=True,
         )
-        for index, server in enumerate(pool.servers if arguments.zones > 1 else ()):
-            server.zone = f"zone-{index % arguments.zones}"
+        for index, server in enumerate(pool.servers):
+            if arguments.zones > 1:
+                server.zone = f"zone-{index % arguments.zones}"
+            if arguments.pin_servers:
+                server.cores = cores[arguments.etcd_cores + index * arguments.threads :][: arguments.threads]
+            if arguments.trace_directory:
+                arguments.trace_directory.mkdir(parents=True, exist_ok=True)
+                server.log_path = arguments.trace_directory / server.log_path.name
+                server.extra_arguments = [f"--trace-file={server.log_path.with_suffix('.jsonl')}"]
         yield directory, etcd, stack.enter_context(pool)
+
+
+def build_fleet_command(
+    arguments: argparse.Namespace, pool: LocalPool, output_directory: Path, duration_seconds: float
+) -> list[str]:
+    return [
+        *(*SPLITTUNE_COMMAND, "fleet", "--json"),
+        *(f"--url={url}" for url in pool.urls),
+        f"--job-directory={pool.job.path}",
+        f"--output-directory={output_directory}",
+        f"--devices={arguments.devices}",
+        f"--rate={arguments.rate}",
+        f"--duration-seconds={duration_seconds}",
+        *(["--load-generator"] if arguments.load_generator else []),
+    ]
 
 
 @contextmanager
@@ -101,16 +125,7 @@ def start_loaded_pool(arguments: argparse.Namespace, duration_seconds: float) ->
         pool.start_servers()
         mean_step_tokens = job.load_settings().device.mean_step_tokens
         client.execute_command(SetTokenBudget(int(2 * arguments.rate * duration_seconds * mean_step_tokens)))
-        command = [
-            *(*SPLITTUNE_COMMAND, "fleet", "--json"),
-            *(f"--url={url}" for url in pool.urls),
-            f"--job-directory={job.path}",
-            f"--output-directory={directory}",
-            f"--devices={arguments.devices}",
-            f"--rate={arguments.rate}",
-            f"--duration-seconds={duration_seconds}",
-            *(["--load-generator"] if arguments.load_generator else []),
-        ]
+        command = build_fleet_command(arguments, pool, directory, duration_seconds)
         fleet = group.start_process(command, stdout=subprocess.PIPE)
         while not client.get_version().step_count:
             if fleet.poll() is not None:
