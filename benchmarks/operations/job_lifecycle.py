@@ -60,7 +60,7 @@ def run_lifecycle(arguments: argparse.Namespace, pool: LocalPool, directory: Pat
         run_command("fleet", job, *urls, f"--output-directory={directory}/fleet", *options)
         with pool.create_client() as client:
             status = client.get_status()
-        token_count = sum(site.token_count for site in status.sites if site.site == REHEARSAL_SITE)
+        token_count = sum(site.acked_token_count for site in status.sites if site.site == REHEARSAL_SITE)
         print(f"{status.version=}, rehearsed {token_count=}, {read_peak_gib(pool)=}\n", flush=True)
 
     def evaluate_export() -> None:
