@@ -9,9 +9,11 @@ import pytest
 
 from splittune.engine.batches import partition_notes
 from splittune.engine.codecs import allocate_gradient
+from splittune.engine.decoder import Decoder
 from splittune.engine.engine_settings import EngineSettings
 from splittune.engine.interface import MAX_STAGED_VERSION_COUNT, RoundProgress
 from splittune.engine.kernels.codegen.matrices import Arena
+from splittune.engine.kernels.decoding.tracing import Trace
 from splittune.engine.kernels.products import precision
 from splittune.engine.kernels.products.layouts import get_row_capacity
 from splittune.engine.kernels.program import packed_weights, task_graph
@@ -24,6 +26,7 @@ from splittune.job import server_cost
 from splittune.job.architecture import Architecture
 from splittune.job.settings import ADAPTER_JOB_FORMAT_VERSION, JobSettings
 from splittune.job.training_settings import TrainingSettings
+from splittune.protocol.completions import get_max_row_count
 from tests.support.engines import ARCHITECTURES
 
 
@@ -93,6 +96,17 @@ def test_updates_of_a_small_round_fit_their_estimate(settings):
     assert size_bytes <= server_cost.estimate_update_bytes(settings) <= 1.1 * size_bytes
 
 
+def test_completions_fit_their_estimate(settings, packed_weights_and_size):
+    model = settings.architecture, settings.cut_layer, packed_weights_and_size[0]
+    row_count = get_max_row_count(settings.device.max_step_tokens, settings.device.max_step_tokens)
+    size_bytes = (
+        (server_cost.MAX_QUEUED_COMPLETION_ROW_COUNT + row_count) * Decoder(*model).row_size_bytes
+        + sum(array[:row_count].nbytes for _, array in Trace(*model, row_count)._buffers.values())
+        + server_cost.MAX_LOADED_PIN_BYTES
+    )
+    assert size_bytes <= server_cost.estimate_uncached_completion_bytes(settings) <= 1.6 * size_bytes
+
+
 def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size):
     weights, packed_bytes = packed_weights_and_size
     trace, engine_settings = build_trace(weights), EngineSettings.from_job(settings, 8)
@@ -126,6 +140,8 @@ def test_largest_rounds_fit_the_maximum_memory(settings, packed_weights_and_size
         + open_round_count * (gradient_bytes + update_bytes)
         + 3 * update_bytes  # The last round's, a backup's and a slow disk's.
         + MAX_DEFERRED_VERSION_COUNT * weight_count * 0.26
+        + server_cost.COMPLETION_CACHE_BYTES
+        + server_cost.estimate_uncached_completion_bytes(settings)
         + server_cost.ANONYMOUS_CONNECTION_BYTES  # See tests/server/frontend/test_anonymous_memory.py.
     )
 

@@ -16,6 +16,7 @@ from splittune.job.pool_settings import get_max_logged_round_count
 from splittune.job.settings import JobSettings
 from splittune.job.training_settings import MatrixOptimizer, TensorEncoding
 from splittune.protocol.checkpoint_catalog import MAX_GENERATION_COUNT
+from splittune.protocol.completions import get_max_row_count
 
 # The activations of one round. A server takes no more tokens than fit: about 3,900 with Pythia-1.4b.
 MAX_ACTIVATION_BYTES = 5632 << 20
@@ -33,6 +34,10 @@ SPARE_LOG_BYTES = 4_000_000_000
 # The most that connections without a valid token take: 4,096 TLS handshakes of 260 KB, and their headers.
 ANONYMOUS_CONNECTION_BYTES = 1200 << 20
 LOW_MEMORY_ANONYMOUS_CONNECTION_BYTES = 350 << 20  # The same for 1,024; see `ServerCost.memory_bytes`.
+COMPLETION_CACHE_BYTES = 128 << 20  # Of the prompts' keys and values.
+# As in `server.completions.service`. Such a row keeps its memory after the cache has evicted it.
+MAX_QUEUED_COMPLETION_ROW_COUNT = 1024
+MAX_LOADED_PIN_BYTES = 128 << 20  # Completions read and verify a larger pin again for each batch.
 
 _PROCESS_BYTES = 600 << 20  # The server and its front end, without the weights.
 _ADAPTER_MARGIN_BYTES = 256 << 20  # What the other terms lack of a measured peak (journal/1902).
@@ -74,8 +79,8 @@ _HOLDER_COUNT = 4  # Of each tile.
 class ServerCost(msgspec.Struct, frozen=True, kw_only=True):
     # Under full load. A server with less allows a quarter of the connections without a valid token.
     memory_bytes: int
-    # With the largest rounds and microbatches, a backup and a slow disk at once. A member that is more than
-    # its open rounds behind also buffers the later updates, until its lag timeout.
+    # With the largest rounds and microbatches, a full queue of completions, a backup and a slow disk at once.
+    # A member that is more than its open rounds behind also buffers the later updates, until its lag timeout.
     max_memory_bytes: int
     heap_bytes: int  # The part of memory_bytes that holds the updates of overlapping rounds.
     log_bytes: int  # Of the round log of a server that logs every tile, as in a pool of up to 7.
@@ -140,6 +145,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
     fixed_bytes = (
         _PROCESS_BYTES
         + ANONYMOUS_CONNECTION_BYTES
+        + COMPLETION_CACHE_BYTES
         + weight_count * (_STATE_BYTES + open_round_count * gradient_bytes)
         + estimate_packed_bytes(settings)
         + _WHITENING_BYTES * count_parameters(get_whitening_shapes(trained_shapes))
@@ -166,6 +172,7 @@ def estimate_server_cost(settings: JobSettings, thread_count: int = _DEFAULT_THR
         + _FLOAT32_BASE_BYTES * weight_count
         + (_ACTIVATION_PADDING + _UPLOAD_FRACTION) * max_activation_bytes
         + thread_count * estimate_scratch_bytes(settings, max_row_count)
+        + estimate_uncached_completion_bytes(settings)
         + _MAX_RETAINED_UPDATE_COUNT * update_bytes
         + _DEFERRED_ROUND_COUNT * weight_count * _UPDATE_BYTES[training.update_encoding]
     )
@@ -224,6 +231,19 @@ def estimate_packed_bytes(settings: JobSettings) -> int:
     if rank:
         weight_count += count_parameters(get_trained_shapes(*split, pad_rank(rank)))
     return round(_PACKED_BYTES[settings.pool.precision] * weight_count)
+
+
+def estimate_uncached_completion_bytes(settings: JobSettings) -> int:
+    """Return an upper bound on a full queue of completions, the buffers of the largest tree, and a pin."""
+    architecture, max_step_tokens = settings.architecture, settings.device.max_step_tokens
+    tree_row_count = get_max_row_count(max_step_tokens, max_step_tokens)
+    block_value_count = 2 * architecture.key_value_head_count * architecture.head_size
+    row_value_count = (architecture.layer_count - settings.cut_layer) * block_value_count
+    return (
+        4 * (MAX_QUEUED_COMPLETION_ROW_COUNT + tree_row_count) * (row_value_count + architecture.hidden_size)
+        + estimate_scratch_bytes(settings, tree_row_count)
+        + MAX_LOADED_PIN_BYTES
+    )
 
 
 def estimate_scratch_bytes(settings: JobSettings, row_count: int) -> int:

@@ -159,12 +159,12 @@ def test_only_a_continued_search_skips_the_linearizable_read(harness):
 
 
 def test_cache_evicts_the_oldest_trees_and_expires(harness, monkeypatch):
-    monkeypatch.setattr(cache, "MAX_CACHE_BYTES", 10 * ROW_SIZE_BYTES)
+    monkeypatch.setattr(cache, "COMPLETION_CACHE_BYTES", 10 * ROW_SIZE_BYTES)
 
     async def run_requests():
         for device_key in range(4):
             await harness.start_request(device_key, 3)
-        assert 0 < harness.service.get_metrics().cache_bytes <= cache.MAX_CACHE_BYTES
+        assert 0 < harness.service.get_metrics().cache_bytes <= cache.COMPLETION_CACHE_BYTES
         assert await harness.start_request(0, 3, 1) == CacheMiss()
         assert isinstance(await harness.start_request(1, 3, 1), Candidates)
         monkeypatch.setattr(cache, "MAX_IDLE_SECONDS", 0)

@@ -10,9 +10,9 @@ import numpy as np
 
 from splittune.engine.decoder import Row
 from splittune.inference.word_search import TokenTree
+from splittune.job.server_cost import COMPLETION_CACHE_BYTES
 from splittune.protocol.completions import CompleteRequest
 
-MAX_CACHE_BYTES = 128 << 20  # The newest tree stays even if it is larger.
 MAX_IDLE_SECONDS = 30.0
 _ROW_OVERHEAD_BYTES = 2_048  # Its Python objects.
 
@@ -55,12 +55,12 @@ class PromptCache:
     def store_rows(
         self, device_key: int, front_id: bytes, tree: TokenTree, rows: list[Row], now: float
     ) -> None:
-        """Replace the device's entry, and evict the oldest ones beyond the limit."""
+        """Replace the device's entry, and evict the oldest ones beyond the limit, but never the newest."""
         self._remove_entry(device_key)
         keys = ((row.parent, token_id) for row, token_id in zip(rows, tree.token_ids, strict=True))
         self._entries[device_key] = _Entry(front_id, dict(zip(keys, rows, strict=True)), now)
         self.size_bytes += len(rows) * self._row_size_bytes
-        while self.size_bytes > MAX_CACHE_BYTES and len(self._entries) > 1:
+        while self.size_bytes > COMPLETION_CACHE_BYTES and len(self._entries) > 1:
             self._remove_entry(next(iter(self._entries)))
 
     def remove_idle_entries(self, now: float) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 from splittune.common.checked_file import DamagedFileError
 from splittune.common.concurrency import run_until_first
 from splittune.engine.weight_store import MAX_DEFERRED_VERSION_COUNT
+from splittune.job.server_cost import MAX_LOADED_PIN_BYTES
 from splittune.model.checkpoint_files import open_checkpoint
 from splittune.model.weight_arrays import WeightSource
 from splittune.protocol.messages import WeightKind
@@ -20,9 +21,6 @@ from splittune.server.disk_calls import run_disk_call
 from splittune.server.reads import PoolReader
 
 _Result = TypeVar("_Result")
-
-# A pin of at most this size stays in memory. Each batch reads and verifies a larger one again.
-_MAX_LOADED_PIN_BYTES = 128 << 20
 
 
 class SelectedWeights(NamedTuple):
@@ -84,7 +82,7 @@ class WeightSelector:
         if (pin := self._pin) is not None and (pin.key, pin.change_time_ns) == (key, change_time_ns):
             return pin
         tensors = open_checkpoint(path, sha256).get_weights(kind)
-        is_small = self._reader.weight_bytes <= _MAX_LOADED_PIN_BYTES
+        is_small = self._reader.weight_bytes <= MAX_LOADED_PIN_BYTES
         return _OpenPin(key, change_time_ns, dict(tensors) if is_small else tensors)
 
     async def _run_on_latest(
