@@ -261,6 +261,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1721 Adapters in the engine](1721-adapters-in-the-engine.md)
 - [1902 Serving in 8 GiB](1902-serving-in-8-gib.md)
 - [1903 Whitening the adapters' inputs](1903-whitening-the-adapters.md)
+- [2021 The microbatches of a large model](2021-microbatches-of-a-large-model.md)
 
 ## Network, front end and access
 
