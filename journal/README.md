@@ -116,6 +116,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1680 Routing by each round's excess](1680-routing-by-rounds.md)
 - [1681 Turns of several steps under overload](1681-turns-under-overload.md)
 - [1703 A storm of reconnections](1703-a-storm-of-reconnections.md)
+- [2062 Enrollments, reconnections and many sites on four cores](2062-enrollments-reconnections-and-many-sites.md)
 
 ## Kernels and the engine
 
