@@ -16,10 +16,10 @@ The mean also hid the coordinator. It spent a further 290 ms a second on about 8
 | Cores of the event loop | Mean, before | After | Coordinator, before | After |
 |---|---|---|---|---|
 | 24 servers, rounds of 9,500 steps; both versions at the same time, once | 0.336 | 0.311 | 0.455 | 0.389 |
-| 56 servers, rounds of 14,000; one run each, an hour apart | 0.312 | 0.350 | Not recorded | 0.665 |
+| 56 servers, rounds of 14,000; one run each, at different times | 0.312 | 0.350 | Not recorded | 0.665 |
 | The same, scaled by the time of the unchanged `submit_step` | 0.312 | 0.289 | | |
 
-The first row has only the first four changes below. **The gain is about 7% on a mean server, and 15% on the coordinator of 24.**
+The first row lacks the changes to the histograms and the garbage collection. **The gain is about 7% on a mean server, and 15% on the coordinator of 24.**
 
 | Change | Its own gain, in ms a second unless stated |
 |---|---|

@@ -21,7 +21,7 @@ with 20% in received heartbeats and digests, and 17% in sending heartbeats.
 | Handshake threads start without `Thread.start`, which waits until the scheduler has run them | **Kept.** On saturated cores, that wait was 8 of the event loop's 51% of the samples. It did not save the pool. |
 | In a pool of over 32, a server whose own heartbeats are late extends its peer timeout (`experiments/scaling_limits/extended_timeout.patch`) | Rejected: no run improved. |
 
-**Wrong guess.** Evictions for "failed or unreachable" were taken for expired heartbeats. Those that were traced followed a lost contact with etcd, on which a longer peer timeout has no effect.
+**Wrong guess.** Evictions for "failed or unreachable" were taken for expired heartbeats. The one that was traced followed a lost contact with etcd, on which a longer peer timeout has no effect.
 
 ## Idle cost
 

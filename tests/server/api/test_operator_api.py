@@ -1,10 +1,12 @@
 """The operator API, its client and its commands, against a pool of three server processes."""
 
+import asyncio
 import hashlib
 import json
 import re
 import resource
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.torch
@@ -19,6 +21,7 @@ from splittune.operations.enrollment import enroll_devices
 from splittune.protocol.checkpoint_catalog import PinnedCheckpoint
 from splittune.protocol.control import DropGeneration, SetPinnedCheckpoint, SetSiteLimit, SetTokenBudget
 from splittune.protocol.messages import PredictRequest
+from splittune.server.api.operator_api import _encode_status
 from tests.support.raw_devices import retry_refusals
 
 
@@ -228,3 +231,13 @@ def test_servers_cannot_write_core_dumps(pool):
     limits = {resource.prlimit(server.get_process().pid, resource.RLIMIT_CORE) for server in pool.servers}
 
     assert limits == {(0, 0)}
+
+
+def test_status_that_is_encoded_in_parts_equals_its_encoding_at_once(operator, device):
+    device.take_step()
+    status = operator.get_status()
+    for site_count in (0, 1, 500, 1001):
+        sites = [msgspec.structs.replace(status.sites[0], site=f"{index}]") for index in range(site_count)]
+        large_status = msgspec.structs.replace(status, sites=sites)
+
+        assert asyncio.run(_encode_status(large_status)) == msgspec.json.encode(large_status)

@@ -193,6 +193,36 @@ def test_slow_peer_loses_nothing_while_it_makes_progress(secrets, monkeypatch):
     asyncio.run(run_scenario())
 
 
+@pytest.mark.parametrize("is_connection_lost", [False, True])
+def test_idle_connection_writes_at_once_and_finishes_a_partial_write(
+    secrets, monkeypatch, is_connection_lost
+):
+    monkeypatch.setattr(uplink, "WINDOW_BYTES", 1 << 30)
+
+    async def run_scenario():
+        rng, messages = random.Random(0), []
+        async with RecordingNetwork(secrets, stall_timeout_seconds=100) as source:
+            with ManualPeer(secrets) as peer:
+                source.send(peer.address, b"connect", bytes(100_000))
+                connection, reader = await peer.accept_connection()
+                await read_frame(reader)
+                bulk = source._peers[peer.address].bulk
+                await wait_until(lambda: bulk._idle_stream)
+                while not bulk.has_queued_messages:  # Until the kernel's buffers are full.
+                    messages.append((bytes([len(messages)]), rng.randbytes(900_000)))
+                    source.send(peer.address, *messages[-1])
+                assert bulk._current_message and not bulk._messages
+                messages.append((b"last", bytes(100_000)))
+                source.send(peer.address, *messages[-1])
+                if is_connection_lost:  # The kernel loses the messages that it had accepted completely.
+                    connection.close()
+                    _, reader = await peer.accept_connection()
+                    del messages[:-2]
+                assert [await read_frame(reader) for _ in messages] == messages
+
+    asyncio.run(run_scenario())
+
+
 def test_bodies_leave_in_the_order_of_priority_across_peers(secrets, monkeypatch):
     monkeypatch.setattr(uplink, "WINDOW_BYTES", 1)
     monkeypatch.setattr(uplink, "MAX_AGE_SECONDS", 60)
