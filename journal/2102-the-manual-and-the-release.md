@@ -19,6 +19,7 @@ All are model-labelled, and each ran once, with the reference model on 3 cores.
 | Check | Result |
 |---|---|
 | `make demo` and the README's "Your own notes" in a fresh clone | Passed. A demo on all cores showed [2101](bugs/2101-evaluation-was-slow-beside-other-processes.md). |
+| `make test` in that clone, limited to six test files and directories that need etcd, Node, Java and QEMU | It installed the programs, and 38 tests passed with none skipped. |
 | Three servers under `fleet`, from a wheel and from a git URL, with only the `server` extra; a device with the base install | Passed, with `verify`. pip 23 needs a host in a file URL, as in `git+file://localhost/`. |
 | A pool of 0.3.1 with a pin; its backup; one of its devices on the old code, and one on the new | All continued. The new code rebuilt the old device's front with the same digest. |
 | A finished demo of 200 steps of each of the four releases, continued to 400 | All five promises passed. |

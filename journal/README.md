@@ -26,6 +26,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1300 The main job at the default precision](1300-the-main-job-at-default-precision.md)
 - [1302 Limits of members and devices](1302-limits-of-members-and-devices.md)
 - [1433 Where the time goes, with int16 forward passes](1433-where-the-time-goes-with-int16.md)
+- [1775 The cluster runs for release 0.4.0](1775-the-runs-for-release-0-4-0.md)
 - [1842 The time of every command, and the writes of a sparse load](1842-the-time-of-every-command.md)
 
 ## Rounds and slow members
@@ -84,7 +85,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0323 Duplicate member ids, discarded exceptions and monitoring on the ack path](0323-member-ids-and-isolated-failures.md)
 - [0370 The window after a rollback](0370-the-window-after-a-rollback.md)
 - [0371 Handing over the history before a planned stop](0371-handing-over-the-history.md)
-- [0372 The rounds after a failure](0372-rounds-after-a-failure.md). *Partly superseded by [1663](1663-handing-over-the-log.md).*
+- [0372 The rounds after a failure](0372-rounds-after-a-failure.md). *Partly superseded by [1663](1663-handing-over-the-log.md) and [1773](1773-recovery-from-a-change-of-members.md).*
 - [0373 A second check of the overlap test and the audit's compressed tiles](0373-second-check-of-two-tolerances.md)
 - [0374 What each mechanism of the rounds gains](0374-what-each-round-mechanism-gains.md)
 - [0410 The last fixes of the round logic, and its fault schedules](0410-the-final-round-logic.md)
@@ -92,7 +93,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1310 One stored durability policy](1310-one-stored-durability-policy.md)
 - [1380 Generations of checkpoints](1380-generations-of-checkpoints.md)
 - [1820 Changing settings in a running pool](1820-live-settings.md)
-- [1821 Reverting to a checkpoint](1821-revert.md)
+- [1821 Reverting to a checkpoint](1821-revert.md). *Partly superseded by [2042](2042-writing-a-revert-in-advance.md).*
 - [2042 Writing a revert in advance](2042-writing-a-revert-in-advance.md)
 - [1822 The size of `replication/`](1822-the-size-of-replication.md)
 - [1660 Relayed heartbeats, and joins that share an epoch](1660-relayed-heartbeats.md)
@@ -149,8 +150,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1620 Int16 sums of byte products, without VNNI](1620-int16-sums-of-byte-products.md)
 - [1621 Shorter sums in the plus pass](1621-shorter-sums-in-the-plus-pass.md)
 - [1622 Prefetches without bursts](1622-prefetches-without-bursts.md)
-- [1880 A float32 plus pass for float16 uploads](1880-float32-for-float16-uploads.md)
-- [1881 Shorter innermost loops, and where a step's time remains](1881-shorter-loops.md)
+- [1880 A float32 plus pass for float16 uploads](1880-float32-for-float16-uploads.md). *Partly superseded by [2000](2000-float16-uploads-with-adapters.md).*
+- [1881 Shorter innermost loops, and where a step's time remains](1881-shorter-loops.md). *Partly superseded by [2001](2001-a-pair-in-every-three-words.md).*
 - [2000 Float16 uploads in adapter jobs](2000-float16-uploads-with-adapters.md)
 - [2001 A pair in every three words](2001-a-pair-in-every-three-words.md)
 - [1841 Optimizing each kernel once](1841-optimizing-each-kernel-once.md)
@@ -184,7 +185,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0271 The average's window](0271-the-averages-window.md)
 - [0272 Whether the int8 front costs accuracy on GCIDE](0272-int8-front-on-gcide.md). *Superseded by [1420](1420-deleting-int8-uploads.md).*
 - [0273 The quality table of 0.3.0](0273-the-quality-table-of-0.3.0.md). *Superseded by [0391](0391-the-final-quality-table.md).*
-- [0390 The rate of large rounds, and a larger stale share](0390-the-rate-of-large-rounds.md)
+- [0390 The rate of large rounds, and a larger stale share](0390-the-rate-of-large-rounds.md). *Partly superseded by [2120](2120-rates-above-the-peak.md).*
 - [0391 The quality table on the final numerics](0391-the-final-quality-table.md). *Superseded by [0440](0440-the-quality-table-with-sampled-rows.md).*
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)
 - [1702 A million devices at 5,000 sites](1702-a-million-devices.md)
@@ -204,7 +205,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0037 Device recovery and pass counts](0037-device-recovery-and-packing.md). *Partly superseded by [0117](0117-request-timeouts.md) and [0163](0163-pass-counts-after-a-swap.md).*
 - [0085 A second client, from the protocol page alone](0085-example-client.md)
 - [0160 Compact uploads, and the grant on the ack](0160-compact-uploads.md). *Partly superseded by [1420](1420-deleting-int8-uploads.md) and [1500](1500-upload-encoding.md).*
-- [0161 Leaving a silent server](0161-leaving-a-silent-server.md)
+- [0161 Leaving a silent server](0161-leaving-a-silent-server.md). *Partly superseded by [1773](1773-recovery-from-a-change-of-members.md).*
 - [0313 Leaving a server that is cut off](0313-leaving-a-server-that-is-cut-off.md)
 - [0471 Recovering on a shared link](0471-recovering-on-a-shared-link.md)
 - [0162 CPU of a device's step](0162-device-cpu.md)
@@ -226,8 +227,8 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1741 The Android client's tokenizer](1741-android-tokenizer.md)
 - [1800 Completions as a search of a token tree](1800-completions-as-a-tree-search.md)
 - [1801 Limits of the word search](1801-limits-of-the-word-search.md)
-- [1802 Suggestions against a frequency list](1802-suggestions-and-the-frequency-list.md)
-- [1803 The latency of a suggestion](1803-the-latency-of-a-suggestion.md)
+- [1802 Suggestions against a frequency list](1802-suggestions-and-the-frequency-list.md). *Partly superseded by [2041](2041-the-ceiling-of-suggestions.md).*
+- [1803 The latency of a suggestion](1803-the-latency-of-a-suggestion.md). *Partly superseded by [2040](2040-why-the-completions-thread-saturated.md).*
 - [2040 Why the thread of completions saturated](2040-why-the-completions-thread-saturated.md)
 - [2041 The ceiling of suggestions](2041-the-ceiling-of-suggestions.md)
 
