@@ -10,16 +10,12 @@ from tests.support.ordering import order_items
 
 _WORKER_MEMORY_BYTES = 3 << 30  # A worker and the server processes that its test starts.
 _MAX_WORKER_COUNT = 12
-_MAX_POLL_SECONDS = 2_000_000  # poll() takes its timeout as 32-bit milliseconds.
 
 # Workers run in parallel, so a thread pool of the machine's size in each would oversubscribe the cores.
 os.environ.setdefault("OMP_NUM_THREADS", "2")
 os.environ.setdefault("OMP_WAIT_POLICY", "passive")
 os.environ.setdefault("TOKENIZERS_PARALLELISM", "false")
 os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
-# With a longer timeout, httpcore2 2.19 raises OverflowError when it connects to the model hub.
-if int(os.environ.get("HF_HUB_ETAG_TIMEOUT", "0")) > _MAX_POLL_SECONDS:
-    os.environ["HF_HUB_ETAG_TIMEOUT"] = str(_MAX_POLL_SECONDS)
 
 
 def pytest_xdist_auto_num_workers() -> int:
