@@ -409,3 +409,4 @@ open when the entry was written. This index marks those that a later entry close
 - [1863 A server did not reconnect after a partition](1863-a-server-did-not-reconnect-after-a-partition.md)
 - [2081 A starved server evicted its healthy peers](2081-a-starved-server-evicted-its-peers.md)
 - [2082 A removal hid an equal new note](2082-a-removal-hid-an-equal-new-note.md)
+- [1776 A disk without spare space held three snapshots](1776-a-third-unconfirmed-snapshot.md)

@@ -322,12 +322,13 @@ class CommittedLog:
             if self._is_confirmed(record, e)
             or (DeletionScope.BEFORE_LAST_COPY in scope and e in whole_snapshots)
         ]
+        is_spare = DeletionScope.UNCONFIRMED in scope and entry in snapshots and entry not in whole_snapshots
         if not confirmed:
-            return False
+            return is_spare and entry != snapshots[0]
         if entry.kind is not EntryKind.SNAPSHOT:
             return entry.version < min(confirmed[-1].version, record.version)
         if entry in self._items and entry > confirmed[-1]:
-            return DeletionScope.UNCONFIRMED in scope and entry in snapshots and entry not in whole_snapshots
+            return is_spare
         return entry != confirmed[-1]
 
     async def _read_item(self, entry: LogEntry, *, is_last: bool) -> _Item | None:
