@@ -153,7 +153,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1880 A float32 plus pass for float16 uploads](1880-float32-for-float16-uploads.md). *Partly superseded by [2000](2000-float16-uploads-with-adapters.md).*
 - [1881 Shorter innermost loops, and where a step's time remains](1881-shorter-loops.md). *Partly superseded by [2001](2001-a-pair-in-every-three-words.md).*
 - [2000 Float16 uploads in adapter jobs](2000-float16-uploads-with-adapters.md)
-- [2001 A pair in every three words](2001-a-pair-in-every-three-words.md)
+- [2001 A pair in every three words, and fewer passes over memory](2001-a-pair-in-every-three-words.md)
 - [1841 Optimizing each kernel once](1841-optimizing-each-kernel-once.md)
 
 ## The optimizer and its encodings

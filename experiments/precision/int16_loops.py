@@ -3,9 +3,10 @@
     python experiments/precision/int16_loops.py THREAD_COUNT [SHAPE...]
 
 A shape is ROWSxVECTORS:PATTERN[:WORDS]. In a pattern, P is a plain word, and W a pair of words by Winograd's
-identity. F is WP and G is WPP, interleaved within each row. With WORDS, the depth is split into parts of that
-size, whose columns stay in the L1 cache. A call multiplies 360 rows by 512 x 512 weights. Prints the median
-TOP/s of a thread, and the median ratio to the first shape.
+identity. F is WP and G is WPP, interleaved within each row. H is F with P as a memory operand in every other
+row. With WORDS, the depth is split into parts of that size, whose columns stay in the L1 cache. A call
+multiplies 360 rows by 512 x 512 weights. Prints the median TOP/s of a thread, and the median ratio to the
+first shape.
 """
 
 import ctypes
@@ -18,9 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 SHAPES = """6x4:P 12x2:P 5x4:W 5x4:WP 5x4:WPP 4x4:F 6x3:F 5x3:G 5x4:WP:64 5x4:WPP:64 4x4:F:64
-12x2:WP 12x2:WPP 10x2:W 10x2:F 10x2:G 10x2:FFW 10x2:WPP 8x2:F 8x2:G 8x2:FFFFG 8x2:F:128 6x2:F 6x2:G"""
+12x2:WP 12x2:WPP 10x2:W 10x2:F 10x2:G 10x2:FFW 10x2:WPP 8x2:F 8x2:G 8x2:FFFFG 8x2:F:128 6x2:F 6x2:G
+11x2:FP 11x2:F 11x2:H"""
 ROW_COUNT, ROW_STRIDE, WORD_COUNT, OUTPUT_STRIDE = 360, 1088, 256, 2112
-GROUP_SIZES = {"P": 1, "W": 2, "F": 3, "G": 4}
+GROUP_SIZES = {"P": 1, "W": 2, "F": 3, "G": 4, "H": 3}
 
 
 def generate_groups(row_count: int, vector_count: int, pattern: str) -> list[str]:
@@ -44,9 +46,12 @@ def generate_groups(row_count: int, vector_count: int, pattern: str) -> list[str
                     lines.append(f"vpaddw %zmm{other},%zmm{columns[0][v]},%zmm{sums[1]}")
                     lines.append(f"vpdpwssd %zmm{sums[0]},%zmm{sums[1]},%zmm{total}")
             for i in range(2 * (size > 1), size):
-                if i:
-                    lines.append(f"vpbroadcastd {address + 4 * i}(%r8),%zmm{left}")
-                lines += [f"vpdpwssd %zmm{left},%zmm{columns[i][v]},%zmm{t}" for v, t in enumerate(totals)]
+                operand = f"%zmm{left}"
+                if group == "H" and row % 2:
+                    operand = f"{address + 4 * i}(%r8){{1to16}}"
+                elif i:
+                    lines.append(f"vpbroadcastd {address + 4 * i}(%r8),{operand}")
+                lines += [f"vpdpwssd {operand},%zmm{columns[i][v]},%zmm{t}" for v, t in enumerate(totals)]
         word += size
     return lines
 

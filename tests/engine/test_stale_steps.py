@@ -9,6 +9,7 @@ from splittune.engine.engine import Engine
 from splittune.engine.interface import RoundProgress
 from splittune.engine.kernels.program import task_queue
 from splittune.engine.scheduler import RoundControl
+from splittune.job.training_settings import TrainingSettings
 from splittune.operations.verification.executors import repeat_update, score_batch
 from splittune.protocol.messages import Encoding
 from tests.support.engines import ARCHITECTURES, build_settings, generate_payloads, generate_weights
@@ -94,13 +95,16 @@ def test_no_step_is_stale_once_the_new_version_is_packed(step_count):
         )
 
 
-def test_stale_float16_steps_keep_their_version_through_a_commit_and_in_verification(monkeypatch):
+@pytest.mark.parametrize(
+    "training", [TrainingSettings(), TrainingSettings(adapter_rank=12)], ids=["full", "adapters"]
+)
+def test_stale_float16_steps_keep_their_version_through_a_commit_and_in_verification(monkeypatch, training):
     payloads = PAYLOADS[:10] + FLOAT16_PAYLOADS + PAYLOADS[10:]
-    with open_engine("auto") as engine:
+    with open_engine("auto", training=training) as engine:
         tiles = [bytes(engine.export_tile(index)) for index in range(len(engine.tiles))]
         updates = {index: engine.store.get_last_update(1, index) for index in range(len(tiles))}
         expected_result = compute_steps(engine, payloads, version=1, max_stale_step_count=30)
-    with open_engine("auto") as engine:
+    with open_engine("auto", training=training) as engine:
         publish_microbatches = task_queue.publish_microbatches
 
         def commit_and_publish(*arguments):

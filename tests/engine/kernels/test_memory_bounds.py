@@ -85,6 +85,7 @@ def test_adapters_stay_within_their_memory(seed, rank, precision):
         training=TrainingSettings(adapter_rank=rank),
     )
     payloads = generate_payloads(architecture, 3, seed)
+    payloads += generate_payloads(architecture, 2, seed + 1, encoding=Encoding.FLOAT16)
     with closing(Engine(settings, generate_weights(architecture, seed))) as engine:
         losses = [sum(score.loss for score in engine.train_round(payloads, PROGRESS)) for _ in range(3)]
     assert losses[2] < losses[1] < losses[0]

@@ -64,7 +64,7 @@ def test_losses_with_adapters_are_those_of_float32_products(family, rank, dtype)
             randomize_up_factors(engine)
             losses.append([score.loss for score in compute_round(engine, payloads)[0]])
 
-    assert np.abs(np.subtract(*losses)).max() < 3e-6  # With int16 products, it exceeds 2e-5.
+    assert np.abs(np.subtract(*losses)).max() < 3e-6  # With int16 products, it exceeds 5e-5.
 
 
 @pytest.mark.parametrize(
