@@ -31,9 +31,9 @@ Largest error and RMS against float64 on unrounded passes, in standard deviation
 | Pythia-70m; generated, seed 6; 1,600 | 3,000 | 0.020; 0.0026 | 0.038; 0.0065 | 0.036; 0.0064 | 0.040; 0.0063 |
 | Seed 21; 200 | 3,000 | 0.015; 0.0026 | 0.034; 0.0061 | 0.036; 0.0059 | 0.036; 0.0057 |
 | MaintNorm; 1,600 | 3,000 | 0.019; 0.0025 | 0.039; 0.0063 | 0.037; 0.0061 | 0.038; 0.0061 |
-| Pythia-1.4b; MaintNorm; 400 | 300 | 0.011; 0.0019 | | 0.041; 0.0092 | BIG32 |
+| Pythia-1.4b; MaintNorm; 400 | 300 | 0.011; 0.0019 | | 0.041; 0.0092 | 0.040; 0.0092 |
 
-BIGNOTE
+Pythia-1.4b exceeds the RMS of 0.008 with float16 uploads in any precision, as SmolLM2 does, because the device has discarded those bits.
 
 The upload dominates those, so the next table isolates the arithmetic: median and RMS against float64 on the same float16 values, for 1,000 steps.
 

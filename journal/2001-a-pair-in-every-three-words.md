@@ -66,8 +66,6 @@ Each was timed without the work that would make its results right.
 
 ## Against 4c1d67b
 
-RATIOS
-
 `splittune bench --servers 1 --server-cores 8 --compare-stock --duration-seconds 6` alternated on an idle Zen 3 virtual machine of 32 cores, with AVX2 only:
 
 | Commit | Steps/s | Over stock Transformers, which ran at 82 to 103 steps/s |
@@ -77,4 +75,5 @@ RATIOS
 
 The medians' ratio is **1.99**, against a target of 1.7. It was 1.67 on a noisier machine (1881), and the kernels explain only a few percent of the change. No Intel CPU was available.
 
-**Errors.** The fused addition changes the last bits of the minus pass. ERRORS
+**Errors.** The fused addition changes the last bits of the minus pass. On 3,000 steps each, the largest error and the RMS were 0.062 and 0.0020 on a new seed of generated notes, 0.039 and 0.0014 after
+1,600 training steps, and 0.019 and 0.0025 with adapters on MaintNorm. With float16 uploads, they were 0.099 and 0.0035, 0.169 and 0.0058, and 0.037 and 0.0061.
