@@ -4,10 +4,9 @@ import asyncio
 import threading
 from unittest.mock import AsyncMock, MagicMock
 
-import msgspec
 from aiohttp.test_utils import make_mocked_request
 
-from splittune.server.api import metrics
+from splittune.server.api import metrics, operator_api
 from splittune.server.api.operator_api import OperatorApi
 
 
@@ -44,6 +43,6 @@ def test_concurrent_status_requests_share_one_encoding(monkeypatch):
         for _ in range(2):
             await send_burst(api._get_status)
 
-    monkeypatch.setattr(msgspec.json, "encode", encode := MagicMock(return_value=b"{}"))
+    monkeypatch.setattr(operator_api, "_encode_status", encode := AsyncMock(return_value=b"{}"))
     asyncio.run(run_test())
     assert encode.call_count == 2
