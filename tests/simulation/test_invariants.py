@@ -14,7 +14,6 @@ from splittune.protocol.durability import DurabilityPolicy, is_durable
 from splittune.replication.cluster.peers import Peers
 from splittune.replication.formats import placement
 from splittune.replication.formats.log_coverage import LogCoverage
-from splittune.replication.formats.peer_messages import RoundMessage
 from splittune.replication.formats.pool_record import (
     LEDGER_PART,
     POOL_KEY,
@@ -58,12 +57,10 @@ def identify_round_by_version(monkeypatch):
 
 
 def share_mailboxes_between_epochs(monkeypatch):
-    def dispatch_message(original, peers, message, body):
-        if isinstance(message, RoundMessage):
-            message = replace(message, epoch=max(message.epoch, peers._view.record.epoch))
-        original(peers, message, body)
+    def store_message(original, peers, message, body):
+        original(peers, replace(message, epoch=max(message.epoch, peers._view.record.epoch)), body)
 
-    wrap_method(monkeypatch, Peers, "_dispatch_message", dispatch_message)
+    wrap_method(monkeypatch, Peers, "_store_round_message", store_message)
 
 
 def omit_sessions_from_snapshot(monkeypatch):
