@@ -4,7 +4,7 @@
 saturated, so compare only within a table. [The manual](../docs/completions.md) has the final figures.
 
 **The aim of 100 words a second with a p90 of 300 ms is missed.** Five runs on 8 cores answered 85, 95, 87, 95 and 63 a second, with a p90 of 622, 480, 490, 379 and 815 ms; the last two
-have the limit of 10 tokens. The thread computes for only about 0.6 of a core when it is saturated. Whether the GIL or the scheduler takes the rest was not determined.
+have the limit of 10 tokens. The thread computes for only about 0.6 of a core when it is saturated. [2040](2040-why-the-completions-thread-saturated.md) later found the cause.
 
 ## The front end
 

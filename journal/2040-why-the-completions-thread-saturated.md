@@ -37,12 +37,27 @@ The share of the cores is unchanged: both threads draw on one budget. These runs
 
 1803 found no gain in two threads that divide each batch: it waits for the slower half. Independent batches have no such barrier, so a thread that lacks a core delays only its own requests.
 
+## Result
+
+One server of 8 Zen 3 cores, whose capacity `splittune bench` found to be 225 to 228 steps/s, trained at two thirds of that. Nothing else ran on the machine. Real devices on other cores offered 100 words a second at random times,
+which was 96.8 in the measured 20 s, with a round trip of 40 ms. The old code ran an hour earlier, on another such machine and with the probe; it could not read the job of the final runs.
+
+| | Words a second | Left to the notes | p90 in ms | Acks within 2 s |
+|---|---|---|---|---|
+| Before | 63, 50, 53 | 35 to 48% | 636, 775, 779 | 100, 100, 90% |
+| **After** | 96.8 in each | None | 332, 298, 277 | 100% |
+| After, at 69 words a second | 68.8 | None | 265, 280, 254 | 100% |
+
+**The p90 of 300 ms is met in two runs of three, without a margin.** An idle server's is 235 ms, since the slowest tenth of the searches take three round trips or more.
+On 8 Zen 5 cores that also ran the load and another busy program, at 270 steps/s, the model answered 99 and 100 words a second with a p90 of 436 and 562 ms, and 97 to 98% of the acks were on time.
+
 ## What gained nothing, or was not built
 
 | Idea | Result |
 |---|---|
 | Blocks of 6 x 4 or 4 x 4 with AVX-512; depths of 512 to 2,048; prefetching into L2, or two groups ahead | 3% faster to 9% slower at 24 rows. Without prefetching, 31% slower. |
 | BBR's pacing delays a long prompt | No: on an idle server, a first request of under 7 kB took 61 ms, and one of 14 to 21 kB 73 ms, with the time to compute its rows |
+| Time slices of 0.3 ms (`sched_setattr`) for these threads, the event loop and the front end | The run queue took 0.21 to 0.22 of a thread instead of 0.23 to 0.24, and the p90 was 420 and 636 ms against 436 and 562 |
 | Computing during the linearizable read | Not built. The read takes 8 ms of a word, and a server would compute on a state that it has not confirmed. |
 | Int16 products | Not built. They would halve the work, but the probabilities would no longer be those of the reported version's float32 weights. |
 | Three cores as a model of eight | Useless: equal runs had a p90 of 256 to 711 ms. The threads of normal priority fill two of them. |
