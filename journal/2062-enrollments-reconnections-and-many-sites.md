@@ -13,9 +13,10 @@ Every run had its servers, etcd and clients on 4 cores, with the tiny job, while
 | 10,000 at 550 a second, before | 22 s | 25; 22; 22 | 69% |
 | The same, after | 19 s | 20; 17; 22 | 88% |
 | **60,000 at 520 a second** | **116 s** | 118; 111; 136 | **100%** |
+| The same again, at a load average of up to 143 | **116 s** | 96; 97; 121 | **99.6%** |
 
 The devices now arrive at a fixed rate (`--enrollment-rate`). Faster arrivals fill the 4 cores, as in the short runs, which also began with a cold pool. The servers' time includes the training.
-In the last row, the clients did not verify the server's certificate. That saved them no CPU time, and was removed.
+In the first long run, the clients did not verify the server's certificate. That saved them no CPU time, and was removed.
 
 ## 8,000 reconnections
 
