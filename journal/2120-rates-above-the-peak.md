@@ -25,6 +25,31 @@ Removing the cap recovers a third of the gap in accuracy, and no other setting a
 
 **Wrong guess:** that momentum should keep its time constant in tokens, and so fall in larger rounds.
 
+## Pythia-70m
+
+One run of `paired_rounds.py` with 1900's method, notes and seed, and the engine of a9fc113e. It took 4.1 core-hours. It had no cap at all, which differs from the decision below in its fourth round only, by 3%.
+The run of 10,000 steps is 1900's, with the engine of a2f3cc0d.
+
+| Tokens | 7M | 14M | 20M | 27M | 33M | 40M | 47M | 54M | 60.5M |
+|---|---|---|---|---|---|---|---|---|---|
+| Rounds of 22,000 steps | 10 | 20 | 29 | 38 | 47 | 57 | 67 | 76 | 86 |
+| Accuracy | 66.22 | 68.00 | 68.53 | 68.78 | 69.17 | 69.43 | 69.57 | 69.77 | **70.02** |
+| Loss | 1.339 | 1.167 | 1.122 | 1.101 | 1.085 | 1.071 | 1.058 | 1.047 | 1.039 |
+| With 10,000 steps | | | | 69.40 | 69.71 | 70.11 | 70.19 | | 70.44 |
+
+**It ends 0.96 points behind full training's 70.98, against a limit of 1.** That margin is far below the 0.15 by which seeds differ, and the last round overshoots 60M tokens by 1%. The capped rule was not run to the end at this size:
+1900 estimated 69.6, and 1704 measured 67.55 (1.218) after 19 rounds of 26,000 steps. By the losses, a round now teaches as much as 1.4 to 1.5 rounds of 10,000 steps, so 2.2 times the steps still learn less than 2.2 times as fast.
+
+| Minutes, interpolated | 3,000 steps/s | 15,000 | 33,000 |
+|---|---|---|---|
+| Steps and seconds a round | 1,000; 0.33 | 10,000; 0.67 | 22,000; 0.67 |
+| Pythia-70m, until 69.4 | Not run | 0.92 | 0.62 |
+| Until 69.98, which is within 1 point | Not run | 1.3 | 0.95 |
+| The proxy, until 71.3, which it has where the row above passes at 15,000 | 4.1 | 1.3 | 0.85 |
+| The proxy's accuracy (loss) at 60M | 72.27 (0.982) | 71.94 (0.998) | 71.56 (1.032) |
+
+No run of Pythia-70m reached 70.98. The proxy's rounds of 1,000 steps had no stale step. It flatters large rounds: its capped rule also reaches 71.3, after 0.94 minutes. The scalars' errors were not measured on the new run's weights.
+
 ## Decision
 
 The square-root rule now continues above the peak, up to a factor of `round tokens / peak_round_tokens`. `prepare` sets that to 320,000 tokens, which is 10,000 steps.

@@ -190,7 +190,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [0440 The quality table with sampled rows](0440-the-quality-table-with-sampled-rows.md)
 - [1702 A million devices at 5,000 sites](1702-a-million-devices.md)
 - [1704 Learning speed at three round sizes](1704-learning-speed-by-round-size.md). *Superseded by [1900](1900-large-rounds-and-learning-speed.md).*
-- [1900 The row of 10,000 steps, and learning speed](1900-large-rounds-and-learning-speed.md)
+- [1900 The row of 10,000 steps, and learning speed](1900-large-rounds-and-learning-speed.md). *Partly superseded by [2120](2120-rates-above-the-peak.md).*
 - [1901 Stale shares and gradient levels in large rounds](1901-stale-shares-and-gradient-levels.md)
 - [2120 Rates above the peak for very large rounds](2120-rates-above-the-peak.md)
 
@@ -263,6 +263,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1721 Adapters in the engine](1721-adapters-in-the-engine.md)
 - [1902 Serving in 8 GiB](1902-serving-in-8-gib.md)
 - [1903 Whitening the adapters' inputs](1903-whitening-the-adapters.md)
+- [2121 The optimizer's settings for adapters](2121-the-optimizer-settings-of-adapters.md)
 - [2021 The microbatches of a large model](2021-microbatches-of-a-large-model.md)
 
 ## Network, front end and access
