@@ -264,7 +264,10 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1902 Serving in 8 GiB](1902-serving-in-8-gib.md)
 - [1903 Whitening the adapters' inputs](1903-whitening-the-adapters.md)
 - [2121 The optimizer's settings for adapters](2121-the-optimizer-settings-of-adapters.md)
+- [2020 Pythia-1.4b with adapters on one machine](2020-the-real-model-on-one-machine.md)
 - [2021 The microbatches of a large model](2021-microbatches-of-a-large-model.md)
+- [2022 The gaps of a job that trains every weight](2022-gaps-of-a-job-that-trains-every-weight.md)
+- [2023 What a light load writes](2023-what-a-light-load-writes.md)
 
 ## Network, front end and access
 
