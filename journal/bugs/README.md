@@ -410,3 +410,4 @@ open when the entry was written. This index marks those that a later entry close
 - [2081 A starved server evicted its healthy peers](2081-a-starved-server-evicted-its-peers.md)
 - [2082 A removal hid an equal new note](2082-a-removal-hid-an-equal-new-note.md)
 - [1776 A disk without spare space held three snapshots](1776-a-third-unconfirmed-snapshot.md)
+- [2083 A failed link that few rounds used stalled the pool repeatedly](2083-a-rarely-used-link-stalled-the-pool.md)

@@ -9,7 +9,14 @@ from itertools import pairwise, permutations, product
 import msgspec
 import pytest
 
-from splittune.replication.formats.peer_messages import Envelope, FetchPart, LinkProbe, Reply, Topic
+from splittune.replication.formats.peer_messages import (
+    Envelope,
+    FetchPart,
+    LinkProbe,
+    Reply,
+    RoundMessage,
+    Topic,
+)
 from splittune.replication.formats.pool_record import POOL_KEY
 from splittune.replication.ports import MetadataUnavailableError
 from splittune.replication.rounds.runner import EpochRunner
@@ -74,6 +81,25 @@ def test_pool_continues_without_servers_whose_bulk_connections_fail(server_count
         await check_pool_continues_without(simulation, names)
         assert "no connection in both directions" in simulation.processes[names[0]].member.get_status().detail
         simulation.failed_bulk_links.clear()
+
+
+def test_failed_link_that_few_rounds_use_stalls_at_most_two_of_them(monkeypatch):
+    simulation, stalled_epochs = create_simulation(6, 6), {}  # By version.
+
+    def is_dropped(sender, address, message, body):
+        if (sender, address) != ("s4", "s1") or not body:
+            return False
+        if isinstance(message, RoundMessage) and message.version % 20 == 0:
+            return stalled_epochs.setdefault(message.version, message.epoch) == message.epoch
+        return isinstance(message, LinkProbe)
+
+    @run_after_warm_up(simulation)
+    async def fail_link():
+        with monkeypatch.context() as patch:
+            drop_messages(patch, is_dropped)
+            await asyncio.sleep(60)
+            assert 1 <= len(stalled_epochs) <= 2
+            assert set(simulation.names) - set(get_member_ids(simulation)) in ({"s1"}, {"s4"})
 
 
 @pytest.mark.parametrize(("name", "restarted_name"), list(permutations(["s0", "s1", "s2"], 2)))

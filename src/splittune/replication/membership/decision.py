@@ -4,7 +4,7 @@ No change has members that fail the durability policy. The other rules provide l
 from the compare-and-swap on the pool record, which fences the open round whoever makes it.
 
 After an abort or a stall, the same members try again. If that fails too, the next epoch omits those that
-block the round (journal/0602).
+block the round (journal/0602). A stall with a link that has already failed its probe gets no such retry.
 """
 
 from collections import Counter
@@ -32,6 +32,7 @@ class Observation:
     policy: DurabilityPolicy
     lag_timeout_seconds: float
     is_retry: bool = False  # The previous epoch had the same members, and no step has committed since.
+    has_repeated_probes: bool = False  # The previous epoch had the same members.
     previous_aborting_ids: frozenset[str] = frozenset()  # Members that aborted a round in the previous epoch.
 
     def are_connected(self, first_id: str, second_id: str) -> bool:
@@ -99,7 +100,9 @@ def _decide_change(
     member_ids = _add_joiners(observation, healthy_ids, joiner_ids)
     cause = "lagging" if lagging_ids else "failed or unreachable"
     keeps_blocker = False
-    if observation.is_retry and len(healthy_ids) == len(record.members):
+    if len(healthy_ids) == len(record.members) and (
+        observation.is_retry or _is_stalled_by_link(observation, healthy_ids)
+    ):
         unblocked_ids = _remove_blockers(observation, healthy_ids)
         remaining_ids = _add_joiners(observation, unblocked_ids, joiner_ids)
         keeps_blocker = not observation.meets_policy(remaining_ids)
@@ -263,6 +266,14 @@ def _find_lagging(observation: Observation, member_ids: list[str]) -> list[str]:
             if is_behind or (waits and median_low(waits) > busy_seconds / 2):
                 lagging_ids.append(key)
     return lagging_ids
+
+
+def _is_stalled_by_link(observation: Observation, member_ids: list[str]) -> bool:
+    """A failed link that few rounds use would otherwise stall each of them (journal/bugs/2083)."""
+    if not (observation.has_repeated_probes and _is_stalled(observation, member_ids)):
+        return False
+    failed_ids = {key: observation.heartbeats[key].unconfirmed_link_ids for key in member_ids}
+    return any(key in failed_ids.get(other_id, ()) for key in member_ids for other_id in failed_ids[key])
 
 
 def _is_stalled(observation: Observation, member_ids: list[str]) -> bool:

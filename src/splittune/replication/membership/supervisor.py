@@ -120,6 +120,7 @@ class Supervisor:
             policy=record.get_required_policy(context.settings),
             lag_timeout_seconds=context.settings.lag_timeout_seconds * timeout_factor,
             is_retry=(previous.members, previous.step_count) == (record.members, record.step_count),
+            has_repeated_probes=previous.members == record.members,
             previous_aborting_ids=frozenset(key for key, epoch in self._aborts if epoch == record.epoch - 1),
         )
 
