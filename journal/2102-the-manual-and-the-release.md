@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 |---|---|
-| State each rule once, and drop the cases that follow from it, or that an error message explains | Chosen. It removed about 8,700 words. |
+| State each rule once, and drop the cases that follow from it, or that an error message explains | Chosen. With the next two, it removed about 8,700 words. |
 | Leave internal constants, such as the rounds until a demotion, to the source and the journal | Chosen. Limits that a user can reach stay. |
 | Drop figures of older releases | Chosen for a device's times with int8 passes, and for recovery times with the tests' tiny model. Only the fronts' gains still rest on an older back, and say so. |
 | Move the protocol or the list of settings out of `docs/` | Rejected. The count would fall, but nobody would read less. |

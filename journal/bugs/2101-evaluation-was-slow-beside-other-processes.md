@@ -12,6 +12,8 @@ The softmax and the activations ran on one thread.
 | None, three alternating runs | 10.0 to 10.7 s | 8.2 to 8.7 s |
 | Four busy loops, one run | 123 s | 20 s |
 
+A second demo, at a load average of up to 114, took 364 s and 21 minutes of CPU time, of which it trained for 275 s.
+
 | Option | Verdict |
 |---|---|
 | Fewer BLAS threads | Not built. Three already took six times as long, and an idle machine would lose its other cores. |
