@@ -66,6 +66,17 @@ Each was timed without the work that would make its results right.
 
 ## Against 4c1d67b
 
+CPU time of a member's round without deferral, from `engine_ratio.py` on 4 threads of a Zen 5 at a load average of 25 to 137. Each of three runs has the median ratio of 7 or 9 alternating rounds.
+
+| Model; instructions | Steps a round | Before this entry | Now, at fd7174eb | Target |
+|---|---|---|---|---|
+| Reference; VNNI | 256 | 1.65; 1.67; 1.68 | **1.70; 1.70; 1.72** | 1.75: missed |
+| Reference; AVX2 only | 256 | 1.60; 1.68; 1.68 | **1.63; 1.73; 1.74** | 1.6 |
+| SmolLM2-135M; VNNI | 72 | 1.65; 1.59; 1.56 | **1.54; 1.72; 1.57** | 1.6: missed in two runs |
+
+A run's quartiles are up to 9% from its median, so only the concurrent runs resolve the changes. The earlier code also meets the AVX2 target here, although 1881 measured 1.48 to 1.56 for it.
+The ratios with an idle machine were not measured.
+
 `splittune bench --servers 1 --server-cores 8 --compare-stock --duration-seconds 6` alternated on an idle Zen 3 virtual machine of 32 cores, with AVX2 only:
 
 | Commit | Steps/s | Over stock Transformers, which ran at 82 to 103 steps/s |
