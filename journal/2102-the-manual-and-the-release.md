@@ -14,13 +14,14 @@
 
 ## The checks
 
-All are model-labelled, and each ran once, with the reference model on 3 cores.
+All are model-labelled. Unless stated, each ran once, with the reference model on 3 cores.
 
 | Check | Result |
 |---|---|
 | `make demo` and the README's "Your own notes" in a fresh clone | Passed. A demo on all cores showed [2101](bugs/2101-evaluation-was-slow-beside-other-processes.md). |
 | `make test` in that clone, limited to six test files and directories that need etcd, Node, Java and QEMU | It installed the programs, and 38 tests passed with none skipped. |
 | Three servers under `fleet`, from a wheel and from a git URL, with only the `server` extra; a device with the base install | Passed, with `verify`. pip 23 needs a host in a file URL, as in `git+file://localhost/`. |
+| The wheel again, at `0aaa46e3`, while other work saturated those cores | `verify` passed in both of two runs. At 8 and 30 steps/s, 93% and 12% were on time in the first, and all in the second. The first wheel's run, beside tests, had 4% and 12%, and the git URL's run all. |
 | A pool of 0.3.1 with a pin; its backup; one of its devices on the old code, and one on the new | All continued. The new code rebuilt the old device's front with the same digest. |
 | A finished demo of 200 steps of each of the four releases, continued to 400 | All five promises passed. |
 | The shell and Python examples of the operations, device, completions, export and operator API pages, on that upgraded pool | Passed. The commands that need SSH and systemd did not run; tests run those of the recovery and the rotation. |
