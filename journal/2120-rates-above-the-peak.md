@@ -61,3 +61,6 @@ The square-root rule now continues above the peak, up to a factor of `round toke
 | **A cap that grows beyond 320,000 tokens** | Every smaller round keeps its bits, so the other quality rows stand. |
 
 A stored job lacks the setting and keeps the cap, so `verify --deep` repeats its rounds as before. `splittune set` adds it, and a successor gets it. Adapters do not, since they diverge at a higher rate (1903).
+
+On a pool of a job that 0.3.1 had prepared, `set` took effect in the next round. The case `maintnorm` ran once on 0aaa46e3, on one core of a busy machine: 43.22 (3.424) at 32,000 tokens and 49.78 (3.232) at 302,000, in 293 rounds.
+Both are within the limit, but below 0.3.1's 44.0 (3.36) and 49.9 (3.15). Its rounds had 1,030 tokens instead of about 770 (0440); whether that is the cause was not tested.

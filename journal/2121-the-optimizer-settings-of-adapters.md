@@ -14,3 +14,4 @@
 None gained anything, so no default changed. Separate rates for the two factors are untried.
 
 **The target of 1.5 points for Pythia-1.4b is still not shown** at this round size. 2M tokens of it need about 18 core-hours, and full training more.
+A full-training reference for Pythia-160m was stopped after a tenth of its 335,000 tokens, for lack of CPU time.
