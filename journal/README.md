@@ -7,7 +7,8 @@ Entries are not updated, and module names may have changed. For a deleted script
 This index marks each decision that a later one replaced; an unmarked decision still
 holds. A measurement holds for the commit that it names. [docs/](../docs) describes the current system.
 
-**Commit `c474e08` is the first version that ran the main job.** [The baseline](baseline.md) has its rate.
+**Commit `c474e08` is the first version that ran the main job.** [The baseline](baseline.md) has its rate: one server of 8 cores acked at most 7.5 to 17.3 steps/s, and no rate was on time.
+Release 0.4.0 has 230 on time with the same command on slower CPUs, or 2.8 times stock Transformers instead of 0.07, and [12,000 on 24 servers](1775-the-runs-for-release-0-4-0.md).
 
 ## Goals and runs on real machines
 
@@ -51,6 +52,7 @@ holds. A measurement holds for the commit that it names. [docs/](../docs) descri
 - [1772 Pools of 56 and 24 servers](1772-pools-of-56-and-24.md)
 - [1773 Recovery from a change of members](1773-recovery-from-a-change-of-members.md)
 - [1774 Pythia-1.4b with adapters on 24 servers](1774-the-real-model-on-24-servers.md)
+- [1775 The cluster runs for release 0.4.0](1775-the-runs-for-release-0-4-0.md)
 - [2060 The event loop at a large pool's rate](2060-the-event-loop-at-scale.md)
 - [1640 Taking bytes off the exchange's critical path](1640-the-exchange.md)
 - [1641 Relays for more members than tiles](1641-relays-for-more-members-than-tiles.md)
