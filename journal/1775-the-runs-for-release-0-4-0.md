@@ -28,7 +28,7 @@ The first two groups ran 7332e5ed and 4c1d67b. The other new runs ran f9911651, 
 | 0.3.1 | 4,600 | 180 s | 93.60% | 1.16; 3.91 | |
 
 So the pool holds 2.4 to 2.6 times the released rate at a similar share on time. **15,000 steps/s is missed, as are 0.8 idle cores and a median of 0.6 s.** At most 12,950 steps/s were acked, with 5.0 computing cores
-at 9.2 ms a step. 15,000 would need 5.8, on machines whose tunnels take 1.1. The gain over 1772's 9,000 is mostly the hosts': a step took 10.7 ms there, and the kernels have gained 2% (2001).
+at 9.2 ms a step. 15,000 would need 5.8, on machines whose tunnels take 1.1. The gain over 1772's 9,000 is probably mostly the hosts': a step took 10.7 ms there, and the kernels have gained 2% (2001).
 `verify` passed P1, P2, P4 and P5 on one shard of the second long run.
 
 ## Failures and overload
@@ -54,6 +54,11 @@ At 5a8aa5bc, with 100,000 of 500,000 devices, for 25 s at each rate and without 
 | 50 | 15,000; 19,000 | All | 55; 82% | 1.0; 0.6 |
 
 In the first row, about 1,000 steps/s saturated the tunnels of some load machines, whose uploads then timed out. The other shards had 97% on time at the higher rate. The coordinator's event loop is the busiest (2060).
+
+## Pythia-1.4b
+
+With adapters on the same 24 servers, one run of 40 s at each rate. Of 139 offered steps/s, all were acked, with a median of 5.5 s and a p99 of 9.1 s. Of 3,000, 170 were, with 2.2 idle cores and 0.67 s of CPU time a step.
+**The targets of 220 steps/s and 6 s are missed.** Memory peaked at 7.2 GiB. An acked step took 217 and 224 kB of uploads in the two stages, against 205 for its activations. Six of the load's 32 workers started late.
 
 ## Mistakes
 
