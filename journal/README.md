@@ -313,6 +313,7 @@ Release 0.4.0 has 230 on time with the same command on slower CPUs, or 2.8 times
 - [0460 A review of row sampling, AMX and the last changes to the rounds](0460-review-of-row-sampling-amx-and-the-last-round-changes.md)
 - [0461 The final audit of release 0.3.0](0461-final-audit-of-release-0-3-0.md)
 - [1862 The independent check for release 0.4.0](1862-the-check-for-release-0-4-0.md)
+- [2080 The second independent check for release 0.4.0](2080-the-second-check-for-release-0-4-0.md)
 - [0330 Review of the pipelined rounds, the kernels and the changed tests](0330-review-of-the-pipelined-rounds.md)
 - [1455 A check of the readers, the status and the removed arithmetic](1455-check-of-readers-monitoring-and-removed-arithmetic.md)
 - [1440 An independent check of pass counts, added notes and the removal of int8 uploads](1440-independent-check-of-pass-counts.md)

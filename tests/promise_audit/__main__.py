@@ -2,7 +2,7 @@
 
     python -m tests.promise_audit disks --job-directory JOB --output-directory NEW_DIRECTORY
 
-The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/1862.
+The run has its own network and PID namespaces. `run.sh` runs every suite. Results: journal/2080.
 """
 
 import argparse
