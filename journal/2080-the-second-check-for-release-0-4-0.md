@@ -22,7 +22,10 @@ The promises and their checks are those of 1862. Other work shared the cores, at
 | `f640529d` | `slow`; 43 | 3,079 | Passed, at a lower load. It evicted no server, so it is no evidence for the fix of 2081. |
 | Final | `24-servers`; 51 | 3,626 | Passed |
 | | `reference`; 52 | | **Timed out** after 120 s of its first training, at a load average of 137. Its record was not checked, and it was not repeated. |
-AUDIT_ROWS
+| | `steering`, `file-systems`, `links`, `operations`; 53 | 3,630; 3,086; 2,965; 2,443 | Passed |
+| | `streaming`, `enrollment`, `random`, `disks`, `handover`; 54 | 4,103; 1,707; 2,516; 3,467; 4,474 | Passed |
+| | `history`, `replacement` | | **Stopped unfinished** for lack of time. No scenario had failed, and no record was checked. |
+| | `old-disks`, `float32`, `slow`, `large-rounds` | | **Not run** on this source |
 
 **The completion was right, and the checker wrong.** Its log-probability was 5.8e-4 from PyTorch's float32, against a limit of 1e-4. Against float64, the pool's error was 5.3e-5 and PyTorch's 6.3e-4; the adjacent versions differ by 0.7.
 The checker now uses float64, with the same limit. All 84 completions of that record are within it.
@@ -40,20 +43,20 @@ and compares each saved checkpoint before and after.
 | Final | 3 with Pythia-14m, and 1,000 more devices | 6 | 8,974 | Passed, but with only 3 refusals as `overloaded`, so it was no overload. |
 | | 3 with the reference model, and 700 more devices; no commands. 3,168 refusals as `overloaded`, 484 stale steps | 8 | 3,731 | Passed |
 | | 4 with Pythia-14m and whitened adapters | 12 | 11,837 | Passed |
-RECORD_ROW
+| | 24 in 3 zones | 11 | 4,808 | Passed |
 
 Against float64, the largest error of a sampled scalar was 0.003 standard deviations, and that of a loss 0.0006.
 
 ## Fault schedules
 
-**SCHED_TOTAL schedules with new seeds ran, against a goal of 5,000; the time ran out. One failed.** The batch from 10000 has steering in every schedule, and the others in even seeds.
+**2,812 schedules with new seeds ran, against a goal of 5,000; the time ran out. One failed.** The batch from 10000 has steering in every schedule, and the others in even seeds.
 
 | Commit | First seeds of the batches | Schedules | Failed |
 |---|---|---|---|
 | `f640529d` | 10000, 11000, 12000, 13000 | 663 | 11006, which is 2083. It fails on `a9fc113e` too. |
 | `f2aa222a` | 14000 to 17000, in steps of 1,000 | 102 | None |
 | That, with the first design of 2083's fix | 20000 to 22000 | 112 | None |
-| Final | 30000 to 36000, and 40000 to 49000 | SCHED_FINAL | None |
+| Final | 30000 to 36000, and 40000 to 49000 | 1,935 | None |
 
 ## The reproductions of 0.3.0's bugs
 
